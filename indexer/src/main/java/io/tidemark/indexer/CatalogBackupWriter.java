@@ -12,12 +12,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the collections and manifests to the object store, for {@code tidemark recover}. Each backup has a new key, so a
- * replaced indexer cannot overwrite a later one. Not thread-safe.
+ * replaced indexer cannot overwrite a later one. One thread calls {@link #needsTakeover} and {@link #updateBackup}, which
+ * delete nothing, and another may call the remaining methods.
  */
 final class CatalogBackupWriter {
     /** Replaces a backup that was lost from the store of an idle cluster. */
@@ -32,7 +34,12 @@ final class CatalogBackupWriter {
     private final Path scratchDirectory;
     private final CatalogBackupHold hold;
     private final long createdTs;
-    private @Nullable CatalogBackup written;
+    /** The timestamp before which backups have expired, or 0 if those are deleted. */
+    private final AtomicLong expiredBeforeTs = new AtomicLong();
+    /** The latest copy of the view, which may be in an upload. Guarded by this. */
+    private CatalogBackup captured = CatalogBackup.getDefaultInstance();
+
+    private volatile @Nullable CatalogBackup written;
     private long writtenTs;
 
     CatalogBackupWriter(ClusterView view, ObjectStore store, Path scratchDirectory, Duration storeCopyHold) {
@@ -48,9 +55,10 @@ final class CatalogBackupWriter {
         if (releasedKeys.isEmpty()) {
             return releasedKeys;
         }
+        // In this order, a backup that is uploaded and superseded meanwhile is not missed.
+        Set<String> neededKeys = new HashSet<>(CatalogBackups.listSegmentKeys(getCapturedView()));
         CatalogBackup newest = readNewestBackup();
-        Set<String> neededKeys =
-                new HashSet<>(hold.listSegmentKeys(view.getLatestCut().getTs()));
+        neededKeys.addAll(hold.listSegmentKeys(view.getLatestCut().getTs()));
         neededKeys.addAll(listRepairSourceKeys());
         if (newest != null) {
             neededKeys.addAll(CatalogBackups.listSegmentKeys(newest));
@@ -82,16 +90,7 @@ final class CatalogBackupWriter {
     /** Writes a backup if the view has changed. */
     void updateBackup() throws IOException {
         long ts = view.getLatestCut().getTs();
-        // The view is live. In this order, the horizon and the drops are at least those that the segments have applied.
-        CatalogBackup current = CatalogBackup.newBuilder()
-                .setFormatVersion(CatalogBackups.FORMAT_VERSION)
-                .addAllManifests(IntStream.range(0, view.getPartitionCount())
-                        .mapToObj(view::getManifest)
-                        .toList())
-                .setGcHorizonTs(view.getGcHorizonTs())
-                .addAllCollections(view.listCollections(""))
-                .setLastWrite(view.getLastWrite())
-                .build();
+        CatalogBackup current = captureView();
         if (written != null
                 && ts - writtenTs < REWRITE_INTERVAL_MICROS
                 && written.getLastWrite().equals(current.getLastWrite())
@@ -103,11 +102,38 @@ final class CatalogBackupWriter {
         // After a failure, either backup can be the newest.
         written = null;
         CatalogBackups.writeBackup(store, ts, backup, scratchDirectory);
-        String oldestRetainedKey = CatalogBackups.formatKey(Math.min(writtenTs, ts - RETENTION_MICROS));
+        expiredBeforeTs.set(Math.min(writtenTs, ts - RETENTION_MICROS));
         written = backup;
         writtenTs = ts;
+    }
+
+    private synchronized CatalogBackup captureView() {
+        // The view is live. In this order, the horizon and the drops are at least those that the segments have applied.
+        captured = CatalogBackup.newBuilder()
+                .setFormatVersion(CatalogBackups.FORMAT_VERSION)
+                .addAllManifests(IntStream.range(0, view.getPartitionCount())
+                        .mapToObj(view::getManifest)
+                        .toList())
+                .setGcHorizonTs(view.getGcHorizonTs())
+                .addAllCollections(view.listCollections(""))
+                .setLastWrite(view.getLastWrite())
+                .build();
+        return captured;
+    }
+
+    private synchronized CatalogBackup getCapturedView() {
+        return captured;
+    }
+
+    /** Deletes the backups that {@link #updateBackup} has superseded, unless they are held. */
+    void deleteExpiredBackups() throws IOException {
+        long beforeTs = expiredBeforeTs.get();
+        if (beforeTs <= 0) {
+            return;
+        }
+        String oldestRetainedKey = CatalogBackups.formatKey(beforeTs);
         List<String> keys = CatalogBackups.listKeys(store);
-        Set<String> heldKeys = hold.selectBackupKeys(keys, ts);
+        Set<String> heldKeys = hold.selectBackupKeys(keys, view.getLatestCut().getTs());
         String firstUnheldKey = CatalogBackups.formatKey(HistoryRebuild.findBackupHoldTs(view));
         List<String> expiredKeys = keys.stream()
                 .filter(key -> key.compareTo(firstUnheldKey) >= 0)
@@ -116,10 +142,12 @@ final class CatalogBackupWriter {
         if (!expiredKeys.isEmpty()) {
             store.deleteObjects(expiredKeys);
         }
+        expiredBeforeTs.compareAndSet(beforeTs, 0);
     }
 
     private @Nullable CatalogBackup readNewestBackup() throws IOException {
-        return written == null ? CatalogBackups.readNewest(store, _ -> {}) : written;
+        CatalogBackup known = written;
+        return known == null ? CatalogBackups.readNewest(store, _ -> {}) : known;
     }
 
     /** An unreadable backup must not prevent its own replacement. */

@@ -50,12 +50,16 @@ final class GarbageCollector {
     private final CatalogBackupWriter backupWriter;
     private final StoreInventory inventory;
     private final StepLoop loop;
+    /** Separate from the deletions and scans, which can hang while flushes continue. */
+    private final StepLoop backupLoop;
+
     private final Set<String> discardedKeys = ConcurrentHashMap.newKeySet();
     private final GarbageCollectionSteps steps = new GarbageCollectionSteps();
     private final List<ScanRequest> requestedScans = new ArrayList<>();
     /** The requests since uploads were last aborted. A failure of that step does not delay their completion. */
     private final List<ScanRequest> uploadScans = new ArrayList<>();
 
+    private volatile boolean hasTakenOver;
     private long nextOrphanScanNanos = System.nanoTime();
     /** Whether the latest scan found inputs of a damaged segment's merges. They can become orphans after its repair. */
     private boolean hasRepairSources;
@@ -73,12 +77,14 @@ final class GarbageCollector {
                 config.dataDirectory(),
                 config.settings().computeStoreCopyHold());
         this.inventory = inventory;
-        this.loop = new StepLoop(
-                "indexer-gc", Comparators.min(config.settings().flushInterval(), MAX_INTERVAL), this::collectGarbage);
+        Duration interval = Comparators.min(config.settings().flushInterval(), MAX_INTERVAL);
+        this.loop = new StepLoop("indexer-gc", interval, this::collectGarbage);
+        this.backupLoop = new StepLoop("indexer-catalog", interval, this::updateBackup);
     }
 
     void start() {
         controller.addReportContributor(steps::fillReport);
+        backupLoop.start();
         loop.start();
     }
 
@@ -100,18 +106,23 @@ final class GarbageCollector {
             requestedScans.add(scan);
             uploadScans.add(scan);
         });
+        // The newest backup holds the objects that an erasure has just replaced.
+        backupLoop.execute(() -> {
+            updateBackup();
+            loop.requestStep();
+        });
         return scan.completion();
     }
 
     private void collectGarbage() {
-        boolean isResponsible = isResponsible();
+        boolean isResponsible = hasFirstPartition() || hasTakenOver;
         boolean isScanDue =
                 !requestedScans.isEmpty() || (isResponsible && System.nanoTime() - nextOrphanScanNanos >= 0);
         if (isScanDue) {
             nextOrphanScanNanos = System.nanoTime() + ORPHAN_SCAN_INTERVAL_NANOS;
         }
         boolean areDiscardedDeleted = steps.runStep("discarded_objects", true, this::deleteDiscardedObjects);
-        steps.runStep("catalog_backup", isResponsible, backupWriter::updateBackup);
+        steps.runStep("expired_catalog_backups", isResponsible, backupWriter::deleteExpiredBackups);
         steps.runStep("released_objects", isResponsible, this::deleteReleasedObjects);
         boolean areOrphansDeleted = steps.runStep("orphan_objects", isScanDue, this::deleteOrphans);
         steps.runStep("unfinished_uploads", isScanDue, this::abortOrphanUploads);
@@ -121,11 +132,20 @@ final class GarbageCollector {
         }
     }
 
-    private boolean isResponsible() {
+    private void updateBackup() {
+        boolean needsTakeover = !hasFirstPartition() && needsTakeover();
+        steps.runStep("catalog_backup", hasFirstPartition() || needsTakeover, backupWriter::updateBackup);
+        hasTakenOver = needsTakeover;
+    }
+
+    private boolean hasFirstPartition() {
+        return Assignments.getPartitions(controller.getView(), nodeName, Role.INDEXER)
+                .get(0);
+    }
+
+    private boolean needsTakeover() {
         try {
-            return Assignments.getPartitions(controller.getView(), nodeName, Role.INDEXER)
-                            .get(0)
-                    || backupWriter.needsTakeover();
+            return backupWriter.needsTakeover();
         } catch (IOException e) {
             LOG.debug("Cannot list the catalog backups", e);
             return false;
@@ -171,10 +191,15 @@ final class GarbageCollector {
                 .collect(Collectors.toSet());
     }
 
+    /** A replaced segment stays referenced until its deletion, but only one in a manifest needs the upload of a repair. */
     private void abortOrphanUploads() throws IOException {
-        Garbage references = awaitResult(controller.getGarbage(true));
-        store.abortUploads(key -> !selectOrphans(List.of(key), references, _ -> isTaskFinished(uploadScans, key))
-                .isEmpty());
+        Garbage attempts = awaitResult(controller.getGarbage(true)).toBuilder()
+                .clearReferencedSegments()
+                .build();
+        Set<String> manifestKeys = listManifestKeys();
+        store.abortUploads(key -> !manifestKeys.contains(key)
+                && !selectOrphans(List.of(key), attempts, _ -> isTaskFinished(uploadScans, key))
+                        .isEmpty());
         uploadScans.clear();
     }
 
@@ -217,6 +242,7 @@ final class GarbageCollector {
     }
 
     void close() {
+        backupLoop.close();
         loop.close();
     }
 }

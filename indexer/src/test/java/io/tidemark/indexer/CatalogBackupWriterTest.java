@@ -71,7 +71,7 @@ class CatalogBackupWriterTest {
         Files.createFile(directory.resolve("scratch"));
 
         assertThatThrownBy(writer::updateBackup).isInstanceOf(IOException.class);
-        assertThat(writer.selectDeletableKeys(List.of("first.rows", "other.rows")))
+        assertThat(writer.selectDeletableKeys(List.of("first.rows", "second.rows", "other.rows")))
                 .containsExactly("other.rows");
     }
 
@@ -112,6 +112,7 @@ class CatalogBackupWriterTest {
                 writer = createWriter();
             }
             writer.updateBackup();
+            writer.deleteExpiredBackups();
             if (listings.size() >= copyStepCount) {
                 List<String> copiedKeys = new ArrayList<>(listings.get(listings.size() - copyStepCount));
                 copiedKeys.retainAll(CatalogBackups.listKeys(cluster.store));
@@ -122,6 +123,7 @@ class CatalogBackupWriterTest {
             }
         }
 
+        assertThat(CatalogBackups.listKeys(cluster.store)).doesNotContainAnyElementsOf(listings.getFirst());
         // The hold lasts for 9 minutes, or 27 steps, and covers one backup of each minute.
         List<String> deletableKeys = writer.selectDeletableKeys(releasedKeys);
         assertThat(deletableKeys).containsAll(releasedKeys.subList(0, releasedKeys.size() - 27));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.Garbage;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.NodeConfig;
@@ -15,8 +16,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GarbageCollectorTest {
     private static final String LOCKED_ORPHAN = "a0-p0-1.rows";
@@ -61,8 +65,38 @@ class GarbageCollectorTest {
     }
 
     @Test
-    void abortsTheUploadsOfFinishedTasksOfAnActiveAttempt() throws Exception {
+    void catalogBackupsFollowTheFlushesWhileDeletionsHang() throws Exception {
         cluster = new FakeCluster(directory, 1);
+        Files.createFile(directory.resolve("store").resolve(LOCKED_ORPHAN));
+        CompletableFuture<Void> deletionPermit = new CompletableFuture<>();
+        cluster.store.deletionPermit = deletionPermit;
+        cluster.controller.assignPartitions(Role.INDEXER, "indexer", cluster.listPartitions());
+        NodeConfig config = cluster.createConfig("indexer", Role.INDEXER);
+        try (Indexer _ = new Indexer(config, cluster.controller, cluster.log, cluster.store, 1 << 24).startThreads();
+                AutoCloseable _ = () -> deletionPermit.complete(null)) {
+            AWAIT.until(() -> deletionPermit.getNumberOfDependents() > 0);
+            long commitTs = cluster.writeRecords(1);
+            AWAIT.until(
+                    () -> CatalogBackups.readNewest(cluster.store, _ -> {}),
+                    backup -> backup != null && backup.getManifests(0).getFlushedTs() >= commitTs);
+        }
+    }
+
+    /** The controller references a replaced segment until its deletion is confirmed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void abortsTheUploadsOfFinishedTasksOfAnActiveAttempt(boolean isDeletionPending) throws Exception {
+        cluster = new FakeCluster(directory, new FakeController(1, FakeCluster.START_TS) {
+            @Override
+            public CompletableFuture<Garbage> getGarbage(boolean includeReferences) {
+                return super.getGarbage(includeReferences)
+                        .thenApply(garbage -> isDeletionPending && garbage.getActiveAttemptIdsCount() > 0
+                                ? garbage.toBuilder()
+                                        .addReferencedSegments("a" + garbage.getActiveAttemptIds(0) + "-p0-98")
+                                        .build()
+                                : garbage);
+            }
+        });
         cluster.controller.assignPartitions(Role.INDEXER, "indexer", cluster.listPartitions());
         cluster.writeRecords(1);
         NodeConfig config = cluster.createConfig("indexer", Role.INDEXER);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
@@ -19,6 +20,9 @@ public final class FaultyStore implements ObjectStore {
     public final AtomicInteger downloadCount = new AtomicInteger();
     public final AtomicInteger failureCount = new AtomicInteger();
     public volatile Set<String> undeletableKeys = Set.of();
+    /** Deletions block until this completes. */
+    public volatile CompletableFuture<Void> deletionPermit = CompletableFuture.completedFuture(null);
+
     public volatile boolean isAbortFailing;
     /** This many uploads have a bit flipped in a source file first. */
     public final AtomicInteger corruptUploadCount = new AtomicInteger();
@@ -61,6 +65,7 @@ public final class FaultyStore implements ObjectStore {
 
     @Override
     public void deleteObjects(List<String> keys) throws IOException {
+        deletionPermit.join();
         Set<String> failedKeys = Sets.intersection(Set.copyOf(keys), undeletableKeys);
         delegate.deleteObjects(
                 keys.stream().filter(key -> !failedKeys.contains(key)).toList());

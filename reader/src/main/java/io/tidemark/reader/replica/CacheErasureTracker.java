@@ -38,6 +38,7 @@ final class CacheErasureTracker implements Runnable {
     private final ReplicaSet replicas;
     private final Supplier<BitSet> assignedPartitions;
     private final Map<Replica, PartitionManifest> pendingManifests = new HashMap<>();
+    private Set<Replica> checkedReplicas = Set.of();
     /** Null until all manifests are installed. */
     private @Nullable List<Path> pendingFiles;
     /** The cut that is being checked, if it is above {@link #cleanedTs}. */
@@ -58,7 +59,7 @@ final class CacheErasureTracker implements Runnable {
 
     @Override
     public void run() {
-        if (checkedTs == cleanedTs && !startCheck()) {
+        if ((checkedTs == cleanedTs || hasNewReplica()) && !startCheck()) {
             return;
         }
         // The view's manifest of an unassigned partition is not current, so that replica must be closed.
@@ -75,12 +76,18 @@ final class CacheErasureTracker implements Runnable {
             List<Path> files = pendingFiles == null ? listUnreferencedFiles() : pendingFiles;
             files.removeIf(Files::notExists);
             pendingFiles = files.isEmpty() ? null : files;
-            if (files.isEmpty()) {
+            if (files.isEmpty() && !hasNewReplica()) {
                 cleanedTs = checkedTs;
+                checkedReplicas = Set.of();
             }
         } catch (IOException e) {
             LOG.warn("Cannot list {} for an erasure; retrying: {}", directory, e.toString());
         }
+    }
+
+    /** A new replica invalidates the check: it keeps cached segments that were unreferenced, and moves previous runs. */
+    private boolean hasNewReplica() {
+        return !checkedReplicas.containsAll(replicas.getReplicas());
     }
 
     private boolean startCheck() {
@@ -89,8 +96,9 @@ final class CacheErasureTracker implements Runnable {
             return false;
         }
         checkedTs = latestTs;
-        replicas.getReplicas()
-                .forEach(replica -> pendingManifests.put(replica, view.getManifest(replica.getPartition())));
+        checkedReplicas = Set.copyOf(replicas.getReplicas());
+        pendingFiles = null;
+        checkedReplicas.forEach(replica -> pendingManifests.put(replica, view.getManifest(replica.getPartition())));
         return true;
     }
 

@@ -59,6 +59,8 @@ final class S3ObjectStore implements ObjectStore {
      * even if the server's listing of uploads is denied or incomplete.
      */
     private static final String UPLOAD_RECORD_PREFIX = ".upload-";
+    /** Far above the ids of S3 and MinIO, which must fit in a URL. */
+    private static final int MAX_UPLOAD_ID_BYTES = 2048;
 
     private final S3Connection connection;
     private final S3Client client;
@@ -335,13 +337,16 @@ final class S3ObjectStore implements ObjectStore {
 
     private void abortRecordedUpload(String key, String recordKey) throws IOException {
         String uploadId;
-        try {
-            uploadId = new String(readObject(recordKey), StandardCharsets.UTF_8);
+        try (InputStream content = openObject(recordKey)) {
+            uploadId = new String(content.readNBytes(MAX_UPLOAD_ID_BYTES + 1), StandardCharsets.UTF_8);
         } catch (NoSuchFileException _) {
             // Another process has completed or aborted the upload.
             return;
         }
-        abortUpload(key, uploadId);
+        // A directory's temporary files have the same names, and a move of the store may have copied them.
+        if (uploadId.length() <= MAX_UPLOAD_ID_BYTES && uploadId.matches("\\p{Print}+")) {
+            abortUpload(key, uploadId);
+        }
         deleteUploadRecord(key, new Upload(uploadId, recordKey));
     }
 

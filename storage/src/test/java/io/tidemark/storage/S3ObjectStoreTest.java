@@ -22,9 +22,12 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** Runs against the MinIO executable that {@code TIDEMARK_MINIO} names. */
 class S3ObjectStoreTest {
@@ -116,6 +119,24 @@ class S3ObjectStoreTest {
         assertThat(client.listObjectsV2(request -> request.bucket("test").prefix("copy/"))
                         .contents())
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 4 << 20})
+    void deletesATemporaryFileThatWasCopiedFromADirectory(int sizeBytes) throws IOException {
+        String prefix = "moved-" + sizeBytes + "/";
+        byte[] content = new byte[sizeBytes];
+        new Random(1).nextBytes(content);
+        for (String key : List.of("a1-0.text", ".upload-a1-0.text~1")) {
+            client.putObject(request -> request.bucket("test").key(prefix + key), RequestBody.fromBytes(content));
+        }
+        try (ObjectStore store = openStore("s3://test/" + prefix)) {
+            store.abortUploads(_ -> true);
+        }
+        assertThat(client.listObjectsV2(request -> request.bucket("test").prefix(prefix))
+                        .contents())
+                .extracting(S3Object::key)
+                .containsExactly(prefix + "a1-0.text");
     }
 
     @Test

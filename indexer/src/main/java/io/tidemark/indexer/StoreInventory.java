@@ -101,14 +101,23 @@ final class StoreInventory {
                 .mapToObj(view::getManifest)
                 .toList();
         Map<String, Long> sizesByKey = store.listObjectSizes(ObjectKeys.PREFIX);
+        IOException failure = null;
         for (PartitionManifest manifest : manifests) {
-            verifiedStore.checkObjects(
-                    SegmentObject.listObjects(manifest).stream()
-                            .filter(object -> sizesByKey.getOrDefault(object.getKey(), -1L)
-                                            != object.file().getSizeBytes()
-                                    && !object.isDamaged(view))
-                            .toList(),
-                    _ -> {});
+            try {
+                verifiedStore.checkObjects(
+                        SegmentObject.listObjects(manifest).stream()
+                                .filter(object -> sizesByKey.getOrDefault(object.getKey(), -1L)
+                                                != object.file().getSizeBytes()
+                                        && !object.isDamaged(view))
+                                .toList(),
+                        _ -> {});
+            } catch (IOException e) {
+                // One unreadable object must not hide the missing objects of other partitions.
+                failure = e;
+            }
+        }
+        if (failure != null) {
+            throw failure;
         }
         isChecked = true;
     }

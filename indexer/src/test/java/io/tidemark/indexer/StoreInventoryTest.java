@@ -3,6 +3,7 @@ package io.tidemark.indexer;
 import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.BeginAttempt;
 import io.tidemark.api.proto.Command;
@@ -22,35 +23,43 @@ class StoreInventoryTest {
     @TempDir
     Path directory;
 
-    private final StateMachineController controller = new StateMachineController(1);
+    private final StateMachineController controller = new StateMachineController(2);
     private FakeCluster cluster;
     private StoreInventory inventory;
 
     @BeforeEach
-    void commitSegment() throws IOException {
+    void createInventory() throws IOException {
         cluster = new FakeCluster(directory, controller);
         controller
                 .submitCommand(Command.newBuilder()
                         .setBeginAttempt(BeginAttempt.getDefaultInstance())
                         .build())
                 .join();
-        Command.Builder flush = Command.newBuilder();
-        flush.getEditManifestsBuilder()
-                .addEditsBuilder()
-                .setAttemptId(1)
-                .setFlushedTs(1)
-                .addAddedSegmentsBuilder()
-                .setName("a1-p0-0")
-                .setThroughTs(1)
-                .addFilesBuilder()
-                .setExtension("rows")
-                .setSizeBytes(100);
-        controller.submitCommand(flush.build()).join();
+        commitSegment(0, "a1-p0-0");
         inventory = new StoreInventory(
                 cluster.createConfig("indexer", Role.INDEXER),
                 controller,
                 cluster.store,
                 new VerifiedStore(cluster.store, controller));
+    }
+
+    private void commitSegment(int partition, String name) {
+        long afterTs = controller.getManifest(partition).getFlushedTs();
+        Command.Builder flush = Command.newBuilder();
+        flush.getEditManifestsBuilder()
+                .addEditsBuilder()
+                .setAttemptId(1)
+                .setPartition(partition)
+                .setExpectedFlushedTs(afterTs)
+                .setFlushedTs(afterTs + 1)
+                .addAddedSegmentsBuilder()
+                .setName(name)
+                .setAfterTs(afterTs)
+                .setThroughTs(afterTs + 1)
+                .addFilesBuilder()
+                .setExtension("rows")
+                .setSizeBytes(100);
+        controller.submitCommand(flush.build()).join();
     }
 
     @AfterEach
@@ -77,6 +86,20 @@ class StoreInventoryTest {
     void aFailedCheckOfAnUnlistedObjectDoesNotReleaseTheLog() {
         cluster.store.isStreamingFailing = true;
         assertFailedInventoryIsNotReported();
+    }
+
+    @Test
+    void anUnreadableObjectHoldsTheLogButHidesNoMissingObject() throws IOException {
+        commitSegment(0, "a1-p0-1");
+        commitSegment(1, "a1-p1-0");
+        // Both stat and open fail on a symbolic link to itself.
+        Path unreadable = directory.resolve("store/a1-p0-0.rows");
+        Files.createSymbolicLink(unreadable, unreadable);
+
+        assertFailedInventoryIsNotReported();
+        assertThat(DamagedSegment.listSegments(controller.getView()))
+                .extracting(segment -> segment.info().getName())
+                .containsExactly("a1-p0-1", "a1-p1-0");
     }
 
     private void assertFailedInventoryIsNotReported() {

@@ -128,9 +128,11 @@ public final class VerifiedStore {
      * Reads objects of one partition from the store, and returns once the view's damage records agree with the result.
      *
      * @param chunkListener gets the size of each chunk that was read, and may block
+     * @throws IOException if a read fails, after the findings of the other objects are reported
      */
     public void checkObjects(List<SegmentObject> objects, IntConsumer chunkListener) throws IOException {
         ReportDamage.Builder report = ReportDamage.newBuilder();
+        IOException readFailure = null;
         for (SegmentObject object : objects) {
             report.setPartition(object.partition());
             boolean wasDamaged = object.isDamaged(view);
@@ -143,10 +145,15 @@ public final class VerifiedStore {
                 if (!wasDamaged && object.isReferenced(view)) {
                     report.addDamagedObjects(e.getFinding());
                 }
+            } catch (IOException e) {
+                readFailure = e;
             }
         }
         if (report.getValidKeysCount() + report.getDamagedObjectsCount() > 0) {
             submitReport(report);
+        }
+        if (readFailure != null) {
+            throw readFailure;
         }
     }
 

@@ -47,6 +47,7 @@ public class FakeController implements ControllerClient, ClusterView {
     public volatile List<Assignment> assignments = List.of();
     public volatile long gcHorizonTs;
     public volatile boolean isIndexingPaused;
+    public volatile boolean isControllerMemoryLow;
     /** Runs inside requestFreshCut, to deliver a change that the view had not seen. */
     public volatile Runnable freshCutAction = () -> {};
 
@@ -315,6 +316,11 @@ public class FakeController implements ControllerClient, ClusterView {
     @Override
     public boolean isIndexingPaused() {
         return isIndexingPaused;
+    }
+
+    @Override
+    public boolean isControllerMemoryLow() {
+        return isControllerMemoryLow;
     }
 
     @Override

@@ -80,6 +80,12 @@ public interface ClusterView {
     default String getRollbackReporter() {
         return "";
     }
+
+    /** Returns true if writes must stop, because the controllers have no memory for the metadata of a longer log. */
+    default boolean isControllerMemoryLow() {
+        return false;
+    }
+
     /** Returns the low disks that stop writes, as of the latest heartbeats. */
     default List<DiskShortage> getDiskShortages() {
         return List.of();

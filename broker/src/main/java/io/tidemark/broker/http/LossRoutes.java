@@ -62,6 +62,7 @@ record LossRoutes(ControllerClient controller) {
         Command command = Command.newBuilder()
                 .setAcceptLoss(AcceptLoss.newBuilder()
                         .addAllSegmentNames(request.segmentNames())
+                        .setRejectsConflictingChoice(request.keepsOlderDocuments() != null)
                         .setKeepsOlderDocuments(Boolean.TRUE.equals(request.keepsOlderDocuments())))
                 .build();
         Futures.awaitController(controller.submitCommand(command), exchange.createDefaultDeadline());

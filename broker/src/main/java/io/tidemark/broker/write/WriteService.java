@@ -154,9 +154,20 @@ public final class WriteService {
         }
     }
 
+    private void checkControllerMemory() {
+        if (view.isControllerMemoryLow()) {
+            throw new TidemarkException(
+                    ErrorCode.OVERLOADED,
+                    "The metadata of the retained log has reached its limit, a third of the controller's heap or 3 GiB."
+                            + " Writes resume as the log expires: lower log_retention, raise the controllers' -Xmx,"
+                            + " or check that indexing runs and no object is damaged");
+        }
+    }
+
     private long commitRecord(WriteRecord record, long patchedRowBytes, Deadline deadline) {
         WriteCost cost = WriteCost.fromRecord(record, patchedRowBytes);
         DiskSpaceGate.checkOperations(record.getOperationsList(), view.getDiskShortages());
+        checkControllerMemory();
         cost.bytesByPartition().keySet().forEach(this::checkDeltaSize);
         WriteCredits.Request request = credits.requestCredits(cost);
         // The other half of the timeout is for the commit.

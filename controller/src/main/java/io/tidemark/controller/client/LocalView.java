@@ -46,6 +46,7 @@ final class LocalView implements ClusterView {
     private volatile long logTruncatedTs;
     private volatile long nextCollectionId;
     private volatile boolean isIndexingPaused;
+    private volatile boolean isControllerMemoryLow;
     private volatile ErasurePlan erasurePlan = ErasurePlan.getDefaultInstance();
     private volatile List<LogShard> logShards = List.of();
     private volatile List<Assignment> assignments = List.of();
@@ -88,6 +89,7 @@ final class LocalView implements ClusterView {
         logTruncatedTs = update.getLogTruncatedTs();
         isIndexingPaused = update.getIsIndexingPaused();
         diskShortages = update.getDiskShortagesList();
+        isControllerMemoryLow = update.getIsControllerMemoryLow();
         updateCatalog(update);
         update.getManifestsList().forEach(this::updateManifest);
         if (update.getLogShardsCount() > 0) {
@@ -175,6 +177,11 @@ final class LocalView implements ClusterView {
     @Override
     public List<DiskShortage> getDiskShortages() {
         return diskShortages;
+    }
+
+    @Override
+    public boolean isControllerMemoryLow() {
+        return isControllerMemoryLow;
     }
 
     @Override

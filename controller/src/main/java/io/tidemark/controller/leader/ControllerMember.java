@@ -52,6 +52,11 @@ public final class ControllerMember {
     /** A follower that is further behind a client is replaying its log, and would send thousands of known cuts. */
     private static final long MAX_FOLLOWER_LAG_MICROS = 2 * CutPacer.IDLE_INTERVAL_MICROS;
 
+    /** A member that installs a snapshot holds two states. */
+    private static final int RETAINED_HEAP_DIVISOR = 3;
+    /** Keeps a snapshot, which has at most half of this size, below Protobuf's limit of 2 GiB. */
+    private static final long MAX_RETAINED_HEAP_BYTES = 3L << 30;
+
     private static final int CURSOR_KEY_BYTES = 32;
     private static final List<String> WRITE_PATH_ROLES = List.of(Role.BROKER.getWireName(), Role.LOG.getWireName());
 
@@ -313,10 +318,18 @@ public final class ControllerMember {
                             .setFreshTs(committed.getLatestTs())
                             .build());
         }
-        ViewUpdate changes = rollbackReports.addToUpdate(diskShortages.addToUpdate(transition.changes()));
+        ViewUpdate changes =
+                rollbackReports.addToUpdate(diskShortages.addToUpdate(markLowMemory(committed, transition.changes())));
         long nowMicros = environment.readMonotonicMicros();
         current.subscribers.forEach((session, subscriber) ->
                 subscriber.publishChanges(changes, committed, replies.getOrDefault(session, List.of()), nowMicros));
+    }
+
+    private ViewUpdate markLowMemory(ControllerState committed, ViewUpdate update) {
+        long limitBytes = Math.min(environment.getMaxHeapBytes() / RETAINED_HEAP_DIVISOR, MAX_RETAINED_HEAP_BYTES);
+        return committed.estimateRetainedHeapBytes() > limitBytes
+                ? update.toBuilder().setIsControllerMemoryLow(true).build()
+                : update;
     }
 
     private void handleHeartbeat(Session session, Heartbeat heartbeat) {

@@ -12,6 +12,10 @@ public interface MemberEnvironment {
 
     RandomGenerator getRandom();
 
+    default long getMaxHeapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
     boolean isLeader();
 
     /** Appends to the Raft log. A failure is reported to {@link ControllerMember#handleProposalFailure}. */

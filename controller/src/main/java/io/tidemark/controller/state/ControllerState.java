@@ -219,6 +219,11 @@ public final class ControllerState {
         return new ErasureProgress(blockers);
     }
 
+    /** Returns the memory of the state that grows with the log, and expires with it. */
+    public long estimateRetainedHeapBytes() {
+        return cutLog.estimateHeapBytes() + lineage.estimateHeapBytes();
+    }
+
     public long getLatestTs() {
         return latestCut.getTs();
     }
@@ -329,6 +334,9 @@ public final class ControllerState {
             case REPORT_INVENTORY -> logRetention.recordInventory(command.getReportInventory(), entry);
             case ACCEPT_LOSS -> {
                 DamageRecords.checkLost(manifests.listManifests(), command.getAcceptLoss());
+                manifests
+                        .listManifests()
+                        .forEach(manifest -> DamageRecords.checkChoice(manifest, command.getAcceptLoss()));
                 manifests.updateManifests(
                         manifest -> DamageRecords.acceptLoss(manifest, command.getAcceptLoss()), ts, changes);
             }

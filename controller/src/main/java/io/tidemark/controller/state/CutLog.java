@@ -26,6 +26,8 @@ final class CutLog {
     private static final int MAX_PAGE_CUT_COUNT = 2_000;
     /** Each retained cut takes memory here, so the limit on pinned bytes must also bound their number. */
     private static final int MIN_CUT_BYTES = 4096;
+    /** The map entry, its key, and the headers of the ByteString and its array. */
+    private static final int CUT_OVERHEAD_BYTES = 104;
 
     private final ByteString allPartitions;
     private final List<LogShard> shards;
@@ -40,6 +42,7 @@ final class CutLog {
     private long logSizeBytes;
 
     private long appendedBytes;
+    private long serializedCutBytes;
 
     CutLog(StateSnapshot snapshot) {
         BitSet partitions = new BitSet();
@@ -53,8 +56,7 @@ final class CutLog {
                             .setNextSequence(snapshot.getNextSequences(shardId))
                             .build());
         }
-        snapshot.getCutsList()
-                .forEach(cut -> cutsByTs.put(StoredFormat.parseCut(cut).getTs(), cut));
+        snapshot.getCutsList().forEach(cut -> addCut(StoredFormat.parseCut(cut).getTs(), cut));
         truncatedTs = snapshot.getView().getLogTruncatedTs();
         logSizeBytes = snapshot.getLogSizeBytes();
         revocations = new LinkedHashSet<>(snapshot.getBatchRevocationsList());
@@ -163,9 +165,19 @@ final class CutLog {
 
     void retainCut(Cut cut) {
         if (cut.getRangesCount() > 0) {
-            cutsByTs.put(cut.getTs(), cut.toByteString());
+            addCut(cut.getTs(), cut.toByteString());
             logSizeBytes += appendedBytes;
         }
+    }
+
+    private void addCut(long ts, ByteString cut) {
+        cutsByTs.put(ts, cut);
+        serializedCutBytes += cut.size();
+    }
+
+    /** Includes the copy in a serialized snapshot. */
+    long estimateHeapBytes() {
+        return 2 * serializedCutBytes + (long) CUT_OVERHEAD_BYTES * cutsByTs.size();
     }
 
     void truncateCuts(long limitTs) {
@@ -181,6 +193,7 @@ final class CutLog {
                                 .build());
             }
             truncatedTs = cut.getTs();
+            serializedCutBytes -= bytes.size();
         }
         expiredCuts.clear();
     }

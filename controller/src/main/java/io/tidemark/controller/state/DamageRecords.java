@@ -91,6 +91,25 @@ final class DamageRecords {
         }
     }
 
+    /** Refuses a choice for the older documents that {@link #acceptLoss} would ignore. */
+    static void checkChoice(PartitionManifest manifest, AcceptLoss command) {
+        for (DamagedSegment segment : DamagedSegment.listSegments(manifest)) {
+            SegmentDamage damage = segment.damage();
+            if (command.getRejectsConflictingChoice()
+                    && command.getSegmentNamesList().contains(damage.getSegmentName())
+                    && damage.getState() == SegmentDamage.State.LOSS_ACCEPTED
+                    && damage.getKeepsOlderDocuments() != command.getKeepsOlderDocuments()
+                    && !segment.listUnresolvedSegments(manifest).isEmpty()) {
+                throw new TidemarkException(
+                        ErrorCode.INVALID_REQUEST,
+                        "The loss of segment '" + damage.getSegmentName()
+                                + "' was already accepted with older_documents="
+                                + (damage.getKeepsOlderDocuments() ? "keep" : "delete")
+                                + ", which is final. This request changed nothing; name only the other segments to accept them");
+            }
+        }
+    }
+
     /** The first acceptance decides, because an indexer may already be applying it. */
     static PartitionManifest acceptLoss(PartitionManifest manifest, AcceptLoss command) {
         PartitionManifest.Builder updated = manifest.toBuilder();

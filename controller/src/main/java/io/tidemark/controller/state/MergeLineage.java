@@ -28,11 +28,32 @@ import org.jspecify.annotations.Nullable;
  * of its output, and only these records have their ranges and checksums.
  */
 final class MergeLineage {
+    /** Parsed records take 5.2 times their serialized size, without the map. */
+    private static final int HEAP_BYTES_PER_SERIALIZED_BYTE = 6;
+
     /** In commit order. */
     private final SequencedMap<String, MergeRecord> recordsByOutput = new LinkedHashMap<>();
 
+    private long serializedBytes;
+
     MergeLineage(StateSnapshot snapshot) {
-        snapshot.getMergeRecordsList().forEach(record -> recordsByOutput.put(record.getOutputName(), record));
+        snapshot.getMergeRecordsList().forEach(this::addRecord);
+    }
+
+    long estimateHeapBytes() {
+        return serializedBytes * HEAP_BYTES_PER_SERIALIZED_BYTE;
+    }
+
+    private void addRecord(MergeRecord record) {
+        serializedBytes += measureBytes(record) - measureBytes(recordsByOutput.put(record.getOutputName(), record));
+    }
+
+    private void removeRecord(String outputName) {
+        serializedBytes -= measureBytes(recordsByOutput.remove(outputName));
+    }
+
+    private static int measureBytes(@Nullable MergeRecord record) {
+        return record == null ? 0 : record.getSerializedSize();
     }
 
     /** @param previous the manifest before {@code edit} */
@@ -40,8 +61,7 @@ final class MergeLineage {
         if (edit.getIsLoss()) {
             // A plain merge of the inputs would regain the documents that the loss removed.
             edit.getLossRecordsList()
-                    .forEach(record -> recordsByOutput.put(
-                            record.getOutputName(), record.toBuilder().setTs(ts).build()));
+                    .forEach(record -> addRecord(record.toBuilder().setTs(ts).build()));
             return;
         }
         Predicate<SegmentInfo> isRecorded = segment -> segment.getExpiresTs() == 0 || edit.getRecordsFullLineage();
@@ -71,7 +91,7 @@ final class MergeLineage {
                 record.addAllOlderSegments(selectSegments(
                         previous, older -> older.getExpiresTs() == 0 && older.getThroughTs() <= afterTs));
             }
-            recordsByOutput.put(output.getName(), record.build());
+            addRecord(record.build());
         });
     }
 
@@ -97,14 +117,12 @@ final class MergeLineage {
         for (SegmentInfo history : selectSegments(manifest, segment -> segment.getExpiresTs() != 0)) {
             MergeRecord sibling = recordsByOutput.get(history.getName().replaceFirst("-history$", ""));
             List<SegmentInfo> olderSegments = sibling == null ? null : findOlderSegments(manifest, sibling);
-            if (sibling != null && olderSegments != null) {
-                recordsByOutput.putIfAbsent(
-                        history.getName(),
-                        sibling.toBuilder()
-                                .setOutputName(history.getName())
-                                .setTs(ts)
-                                .addAllOlderSegments(olderSegments)
-                                .build());
+            if (sibling != null && olderSegments != null && !recordsByOutput.containsKey(history.getName())) {
+                addRecord(sibling.toBuilder()
+                        .setOutputName(history.getName())
+                        .setTs(ts)
+                        .addAllOlderSegments(olderSegments)
+                        .build());
             }
         }
     }
@@ -142,7 +160,7 @@ final class MergeLineage {
                 .map(MergeRecord::getOutputName)
                 .toList();
         Map<String, MergeRecord> retained = collectLineage(retainedNames);
-        expiredNames.stream().filter(name -> !retained.containsKey(name)).forEach(recordsByOutput::remove);
+        expiredNames.stream().filter(name -> !retained.containsKey(name)).forEach(this::removeRecord);
     }
 
     private Map<String, MergeRecord> collectLineage(Collection<String> segmentNames) {

@@ -3,6 +3,8 @@ package io.tidemark.controller.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.controller.ControllerFixtures;
 import io.tidemark.controller.proto.ClientMessage;
 import io.tidemark.controller.proto.Entry;
@@ -10,6 +12,7 @@ import io.tidemark.controller.proto.Heartbeat;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.proto.ServerMessage;
 import io.tidemark.controller.proto.StateSnapshot;
+import io.tidemark.controller.proto.ViewUpdate;
 import io.tidemark.node.NodeConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,6 +38,7 @@ class ControllerMemberTest implements MemberEnvironment {
     private long nowMicros;
     private long wallClockOffsetMicros = START_TS;
     private int appliedCount;
+    private long maxHeapBytes = 64 << 10;
 
     @Test
     void cutsArePacedByDemand() {
@@ -94,6 +98,40 @@ class ControllerMemberTest implements MemberEnvironment {
         assertThat(getLatestTs() - START_TS).isBetween(1_500_000L, nowMicros);
     }
 
+    @Test
+    void writesStopBeforeTheMergeRecordsFillTheHeap() {
+        sendHeartbeat(0);
+        runFor(2_000, () -> {});
+        submitCommand(ControllerFixtures.beginAttempt("indexer"));
+        assertThat(getLatestUpdate().getIsControllerMemoryLow()).isFalse();
+
+        for (int index = 0; index < 300; index++) {
+            submitCommand(ControllerFixtures.editManifest(ManifestEdit.newBuilder()
+                    .setAttemptId(1)
+                    .setRecordsFullLineage(true)
+                    .setExpectedFlushedTs(index)
+                    .setFlushedTs(index + 1)
+                    .addAddedSegments(ControllerFixtures.createSegment("a1-p0-" + index, index, index + 1))));
+        }
+        assertThat(getLatestUpdate().getIsControllerMemoryLow()).isTrue();
+
+        maxHeapBytes *= 4;
+        runFor(1_000, () -> {});
+        assertThat(getLatestUpdate().getIsControllerMemoryLow()).isFalse();
+    }
+
+    private void submitCommand(Command command) {
+        ClientMessage.Builder message = ClientMessage.newBuilder();
+        message.getRequestBuilder()
+                .getCommandBuilder()
+                .setCommand(command)
+                .setIssuedTs(getLatestTs())
+                .getIdBuilder()
+                .setRequestId(log.size());
+        member.handleMessage(session, message.build());
+        runFor(50, () -> {});
+    }
+
     private void restartMember(long wallClockStepMicros) {
         runFor(100, () -> {});
         wallClockOffsetMicros += wallClockStepMicros;
@@ -103,7 +141,11 @@ class ControllerMemberTest implements MemberEnvironment {
     }
 
     private long getLatestTs() {
-        return messages.getLast().getUpdatesList().getLast().getCut().getTs();
+        return getLatestUpdate().getCut().getTs();
+    }
+
+    private ViewUpdate getLatestUpdate() {
+        return messages.getLast().getUpdatesList().getLast();
     }
 
     private void sendHeartbeat(long knownTs) {
@@ -151,6 +193,11 @@ class ControllerMemberTest implements MemberEnvironment {
     @Override
     public RandomGenerator getRandom() {
         return random;
+    }
+
+    @Override
+    public long getMaxHeapBytes() {
+        return maxHeapBytes;
     }
 
     @Override

@@ -24,10 +24,13 @@ import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.node.Settings;
 import io.tidemark.testsupport.ExpectedFailure;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One record is flushed to a1-input and merged into a1-output. Every entry is applied to a restored snapshot. */
 class DamageRecordsTest {
@@ -167,6 +170,37 @@ class DamageRecordsTest {
         assertThat(state.getManifest(0).getDamage(0).getState()).isEqualTo(SegmentDamage.State.REPAIRING);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsAnAcceptanceThatChangesTheChoiceForOlderDocuments(boolean keepsOlderDocuments) {
+        for (String name : List.of("a1-older", "a1-lost")) {
+            long afterTs = state.getManifest(0).getFlushedTs();
+            applyEdit(ManifestEdit.newBuilder()
+                    .setExpectedFlushedTs(afterTs)
+                    .setFlushedTs(state.getLatestTs())
+                    .addAddedSegments(ControllerFixtures.createSegment(name, afterTs, state.getLatestTs())
+                            .setRowCount(1)));
+            reportDamagedObject(name + ".rows");
+            submitReport(ReportDamage.newBuilder().addLostSegments(name));
+            assertThat(acceptLoss(name, keepsOlderDocuments).hasFailure()).isFalse();
+        }
+
+        assertThat(acceptLoss("a1-lost", !keepsOlderDocuments).getFailure().getMessage())
+                .contains("'a1-lost'", "older_documents=" + (keepsOlderDocuments ? "keep" : "delete"));
+        assertThat(acceptLoss("a1-lost", keepsOlderDocuments).hasFailure()).isFalse();
+        // No row precedes this segment, so the choice has no effect.
+        assertThat(acceptLoss("a1-older", !keepsOlderDocuments).hasFailure()).isFalse();
+    }
+
+    private Reply acceptLoss(String segmentName, boolean keepsOlderDocuments) {
+        return executeCommand(Command.newBuilder()
+                .setAcceptLoss(AcceptLoss.newBuilder()
+                        .addSegmentNames(segmentName)
+                        .setKeepsOlderDocuments(keepsOlderDocuments)
+                        .setRejectsConflictingChoice(true))
+                .build());
+    }
+
     private boolean isLogTruncated() {
         return state.buildFullView(0).getLogTruncatedTs() > 0;
     }
@@ -216,7 +250,9 @@ class DamageRecordsTest {
     }
 
     private ControllerState.Transition applyEntry(Entry.Builder entry) {
+        long expectedHeapBytes = state.estimateRetainedHeapBytes();
         state = new ControllerState(state.buildSnapshot());
+        assertThat(state.estimateRetainedHeapBytes()).isEqualTo(expectedHeapBytes);
         return state.applyEntry(
                 1,
                 entry.setClockTs(clockTs)

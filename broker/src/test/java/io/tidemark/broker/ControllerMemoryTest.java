@@ -1,0 +1,18 @@
+package io.tidemark.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ControllerMemoryTest extends BrokerFixture {
+    @Test
+    void writesAreRefusedWhileTheControllerMemoryIsLow() {
+        String body = "{\"deletes\": [\"a\"]}";
+        controller.isControllerMemoryLow = true;
+        assertThat(sendRequest("POST", TICKETS + "/write", body).requireError(429, "overloaded"))
+                .contains("log_retention");
+
+        controller.isControllerMemoryLow = false;
+        sendRequest("POST", TICKETS + "/write", body).requireSuccess();
+    }
+}

@@ -25,6 +25,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -217,6 +220,52 @@ class StalledClientTest {
                         "/v1/batch", formatBatch("tickets/search", formatWaitingRead(query + " ".repeat(500_000)), 1)),
                 70,
                 formatRequest("/v1/collections/manuals/search", formatRead(0, query + " ".repeat(1_000_000))));
+    }
+
+    @Test
+    void answeredRequestsOfAWaitingBatchHoldNoPermitsOrMemory() throws IOException {
+        String gets = formatBatch("manuals/get", formatRead(0, "\"ids\": [\"none\"]" + " ".repeat(10_000)), 255);
+        String waiting = formatBatch(
+                "tickets/get", formatRead((System.currentTimeMillis() + 600_000) * 1000, "\"ids\": [\"none\"]"), 1);
+        for (int count = 0; count < 13; count++) {
+            Socket socket = sendText(formatRequest("/v1/batch", gets + waiting));
+            Scanner responses = new Scanner(socket.getInputStream(), UTF_8);
+            // A chunk header can split a few of the status lines.
+            assertThat(responses
+                            .findAll("\"status\":(\\d+)}|HTTP/1.1 (4\\d+)")
+                            .limit(250)
+                            .map(match -> match.group(1)))
+                    .hasSize(250)
+                    .containsOnly("200");
+        }
+    }
+
+    @Test
+    void batchUploadsLeaveMemoryForAnotherCollectionsBatch() throws Exception {
+        String upload = formatRequest("/v1/batch", formatBatch("tickets/write", "{}" + " ".repeat(2_000_000), 1));
+        String search = formatBatch(
+                "manuals/search", formatRead(0, "\"query\": \"refund\", \"limit\": 1" + " ".repeat(2_500_000)), 1);
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            // Twelve fit at a time, and each takes longer than the search would wait for them.
+            for (int count = 0; count < 40; count++) {
+                Socket socket = sendText(upload.substring(0, 20_000));
+                var _ = threads.submit(() -> {
+                    for (int offset = 20_000; offset < 2_000_000; offset += 15_000) {
+                        socket.getOutputStream().write(" ".repeat(15_000).getBytes(UTF_8));
+                        Thread.sleep(50);
+                    }
+                    return true;
+                });
+            }
+            // A broker does not show which requests have reserved memory.
+            Thread.sleep(500);
+            try {
+                assertThat(readStatus(sendLastRequest(formatRequest("/v1/batch", search))))
+                        .isEqualTo("HTTP/1.1 200");
+            } finally {
+                closeSockets();
+            }
+        }
     }
 
     @Test

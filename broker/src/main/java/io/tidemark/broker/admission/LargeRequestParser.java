@@ -1,7 +1,6 @@
 package io.tidemark.broker.admission;
 
 import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.Striped;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -35,27 +34,24 @@ public final class LargeRequestParser {
     private static final long MAX_WRITE_WAIT_NANOS = Duration.ofSeconds(4).toNanos();
 
     private static final int THREAD_COUNT = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
-    private static final Striped<Semaphore> COLLECTION_PERMITS = Striped.semaphore(1_024, THREAD_COUNT);
+    private static final CollectionSemaphores<String> COLLECTION_PERMITS = new CollectionSemaphores<>(THREAD_COUNT);
     private static final Executor THREADS =
             Executors.newFixedThreadPool(THREAD_COUNT, BackgroundThreads.createLongTaskFactory("large-request-"));
 
     /** A page of long documents can take seconds, so each collection has threads of its own for them. */
-    private static final Striped<Semaphore> PAGE_PERMITS =
-            Striped.custom(1_024, () -> new Semaphore(2 * THREAD_COUNT, /* fair= */ true));
+    private static final CollectionSemaphores<String> PAGE_PERMITS = new CollectionSemaphores<>(2 * THREAD_COUNT);
 
     private static final Executor PAGE_THREADS =
             Executors.newCachedThreadPool(BackgroundThreads.createLongTaskFactory("large-page-"));
 
     /** Writes have their own threads, so that an import delays no large search. */
-    private static final Striped<Semaphore> WRITE_PERMITS =
-            Striped.custom(1_024, () -> new Semaphore(THREAD_COUNT, /* fair= */ true));
+    private static final CollectionSemaphores<String> WRITE_PERMITS = new CollectionSemaphores<>(THREAD_COUNT);
 
     private static final Executor WRITE_THREADS =
             Executors.newFixedThreadPool(THREAD_COUNT, BackgroundThreads.createLongTaskFactory("large-write-"));
 
     /** Separate from the other permits, because a patch waits for one while it may hold a permit for large responses. */
-    private static final Striped<Semaphore> PATCH_PERMITS =
-            Striped.custom(1_024, () -> new Semaphore(THREAD_COUNT, /* fair= */ true));
+    private static final CollectionSemaphores<String> PATCH_PERMITS = new CollectionSemaphores<>(THREAD_COUNT);
 
     private LargeRequestParser() {}
 
@@ -110,7 +106,7 @@ public final class LargeRequestParser {
     }
 
     private static <T> T runTask(
-            Striped<Semaphore> permits, String collectionName, Deadline deadline, Supplier<T> task) {
+            CollectionSemaphores<String> permits, String collectionName, Deadline deadline, Supplier<T> task) {
         try {
             return runWithPermit(
                     permits,
@@ -142,8 +138,8 @@ public final class LargeRequestParser {
     }
 
     private static <T> T runWithPermit(
-            Striped<Semaphore> permitsByCollection, String collectionName, long waitNanos, Supplier<T> task) {
-        Semaphore permits = permitsByCollection.get(collectionName);
+            CollectionSemaphores<String> permitsByCollection, String collectionName, long waitNanos, Supplier<T> task) {
+        Semaphore permits = permitsByCollection.getSemaphore(collectionName);
         if (!Uninterruptibles.tryAcquireUninterruptibly(permits, Duration.ofNanos(waitNanos))) {
             throw new TidemarkException(
                     ErrorCode.OVERLOADED,

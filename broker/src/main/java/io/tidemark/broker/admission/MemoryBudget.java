@@ -215,6 +215,23 @@ public final class MemoryBudget {
             return true;
         }
 
+        /** Moves up to {@code sizeBytes} to a new reservation in the same share. Bytes in an overflow stay in this one. */
+        public Reservation splitBytes(long sizeBytes) {
+            Reservation part = new Reservation();
+            part.collectionName = collectionName;
+            part.heldBytes = Math.min(sizeBytes, heldBytes);
+            part.smallBytes = Math.min(sizeBytes - part.heldBytes, smallBytes);
+            part.totalBytes = part.heldBytes + part.smallBytes;
+            heldBytes -= part.heldBytes;
+            smallBytes -= part.smallBytes;
+            totalBytes -= part.totalBytes;
+            return part;
+        }
+
+        public long getTotalBytes() {
+            return totalBytes;
+        }
+
         public boolean isEmpty() {
             return totalBytes == 0;
         }

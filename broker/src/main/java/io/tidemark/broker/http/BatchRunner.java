@@ -1,8 +1,5 @@
 package io.tidemark.broker.http;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.helidon.common.uri.UriQuery;
 import io.helidon.http.Header;
@@ -27,7 +24,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -46,6 +45,10 @@ final class BatchRunner {
             HeaderValues.createCached(HeaderNames.CONTENT_TYPE, "application/x-ndjson");
     private static final Set<String> OPERATIONS = Set.of("search", "get", "write");
     private static final int BUFFER_BYTES = 32 << 10;
+    private static final Item DISCARDED_ITEM = new Item("", BatchParser.UNLIMITED_RESPONSE_BYTES, new byte[0]);
+
+    /** A batch holds this for each unanswered request, also for a refused one. */
+    private static final long ITEM_BYTES = 384;
 
     /** A request's stack and uncounted objects take about a tenth of this. */
     private static final long HEAP_BYTES_PER_REQUEST = 128 << 10;
@@ -71,20 +74,9 @@ final class BatchRunner {
 
     /** {@code bodyMemory} holds {@code items}, which must be mutable. */
     void runBatch(List<Item> items, Reservation bodyMemory, ApiKey key, long arrivalNanos, ServerResponse response) {
+        bodyMemory.reserveBytes(ITEM_BYTES * items.size());
         BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>();
-        Multiset<String> permitCounts = HashMultiset.create();
-        List<AdmittedRequest> requests = new ArrayList<>();
-        for (int index = 0; index < items.size(); index++) {
-            AdmittedRequest request = admitRequest(index, items.get(index), key, outcomes);
-            if (request != null) {
-                permitCounts.add(request.collectionName());
-                requests.add(request);
-            }
-        }
-        transferBodyMemory(requests, items, bodyMemory, outcomes);
-        for (AdmittedRequest request : requests) {
-            Thread.startVirtualThread(() -> outcomes.add(runRequest(request, key, arrivalNanos)));
-        }
+        @Nullable BatchShare[] shares = startRequests(items, bodyMemory, key, arrivalNanos, outcomes);
         int pendingCount = items.size();
         try {
             OutputStream output = new BufferedOutputStream(
@@ -96,7 +88,13 @@ final class BatchRunner {
                 // Every request ends by its own deadline.
                 Outcome outcome = Uninterruptibles.takeUninterruptibly(outcomes);
                 pendingCount--;
-                writeOutcome(outcome, items.get(outcome.index()).maxResponseBytes(), output);
+                try {
+                    writeOutcome(
+                            outcome, items.set(outcome.index(), DISCARDED_ITEM).maxResponseBytes(), output);
+                } finally {
+                    finishRequest(shares[outcome.index()]);
+                }
+                bodyMemory.releaseBytes(ITEM_BYTES);
                 if (pendingCount > 0 && outcomes.isEmpty()) {
                     output.flush();
                 }
@@ -107,39 +105,70 @@ final class BatchRunner {
             throw new CloseConnectionException("The batch's response failed", e);
         } finally {
             for (; pendingCount > 0; pendingCount--) {
-                Uninterruptibles.takeUninterruptibly(outcomes).memory().close();
+                Outcome outcome = Uninterruptibles.takeUninterruptibly(outcomes);
+                outcome.memory().close();
+                finishRequest(shares[outcome.index()]);
             }
-            permitCounts.forEachEntry(requestPermits::releaseAmount);
         }
     }
 
     /**
-     * Counts the body towards the collection with the most bytes in it, or its waiting batches would fill the share in which all
-     * batches are uploaded. If that collection's share is exhausted, refuses its requests, frees their bodies and tries the next.
+     * Returns the collection of the first request of a batch that starts with {@code prefix}, or the empty string if that
+     * request is invalid or forbidden.
      */
-    private void transferBodyMemory(
-            List<AdmittedRequest> requests, List<Item> items, Reservation bodyMemory, BlockingQueue<Outcome> outcomes) {
-        Multiset<String> bodyBytesByCollection = HashMultiset.create();
-        requests.forEach(request -> bodyBytesByCollection.add(
-                request.collectionName(), request.item().body().length));
-        for (String collectionName :
-                Multisets.copyHighestCountFirst(bodyBytesByCollection).elementSet()) {
-            if (bodyMemory.tryTransferToCollection(collectionName)) {
+    String findFirstCollection(byte[] prefix, ApiKey key) {
+        try {
+            RouteTable.Match match = routes.matchPath(BatchParser.parseFirstPath(prefix));
+            TimedRoute route = match.routes().get(Method.POST);
+            if (route == null) {
+                return "";
+            }
+            route.policy().checkKey(key, match.parameter());
+            return match.parameter();
+        } catch (TidemarkException _) {
+            return "";
+        }
+    }
+
+    /** Returns the share of each item, or null if it was refused. */
+    private @Nullable BatchShare[] startRequests(
+            List<Item> items, Reservation bodyMemory, ApiKey key, long arrivalNanos, BlockingQueue<Outcome> outcomes) {
+        Map<String, List<AdmittedRequest>> requestsByCollection = new LinkedHashMap<>();
+        for (int index = 0; index < items.size(); index++) {
+            AdmittedRequest request = admitRequest(index, items.get(index), key, outcomes);
+            if (request != null) {
+                requestsByCollection
+                        .computeIfAbsent(request.collectionName(), _ -> new ArrayList<>())
+                        .add(request);
+            }
+        }
+        @Nullable BatchShare[] shares = new BatchShare[items.size()];
+        requestsByCollection.forEach((collectionName, requests) -> {
+            BatchShare share = new BatchShare(collectionName, bodyMemory, memoryBudget);
+            requests.forEach(request -> share.addRequest(request.item().body()));
+            if (share.tryTransferBodies()) {
+                for (AdmittedRequest request : requests) {
+                    shares[request.index()] = share;
+                    Thread.startVirtualThread(() -> outcomes.add(runRequest(request, key, arrivalNanos)));
+                }
                 return;
             }
             TidemarkException refusal = new TidemarkException(
                     ErrorCode.OVERLOADED,
                     "Other requests of this collection hold its share of this broker's request memory; retry, or send fewer at a time");
             for (AdmittedRequest request : requests) {
-                if (request.collectionName().equals(collectionName)) {
-                    Item item = request.item();
-                    outcomes.add(
-                            describeFailure(request.index(), request.route().operation(), refusal));
-                    items.set(request.index(), new Item(item.path(), item.maxResponseBytes(), new byte[0]));
-                    bodyMemory.releaseBytes((long) BodyReader.BODY_MEMORY_FACTOR * item.body().length);
-                }
+                outcomes.add(describeFailure(request.index(), request.route().operation(), refusal));
+                items.set(request.index(), DISCARDED_ITEM);
+                finishRequest(share);
             }
-            requests.removeIf(request -> request.collectionName().equals(collectionName));
+        });
+        return shares;
+    }
+
+    private void finishRequest(@Nullable BatchShare share) {
+        if (share != null) {
+            requestPermits.releaseAmount(share.getCollectionName(), 1);
+            share.finishRequest();
         }
     }
 

@@ -6,15 +6,25 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.util.OptionalLong;
 
-/** Reads the body of an HTTP request within the size limit and the memory budget. */
-record BodyReader(RequestBody body, Reservation memory) {
+/**
+ * Reads the body of an HTTP request within the size limit and the memory budget.
+ *
+ * @param prefix what {@link #readPrefix} has already taken from {@code body}
+ */
+@SuppressWarnings("ArrayRecordComponent") // It is never compared.
+record BodyReader(RequestBody body, byte[] prefix, Reservation memory) {
     /** The body, its parsed form and its serialized record are on the heap together. */
     static final int BODY_MEMORY_FACTOR = 4;
+
+    /** Enough for the first line of a batch with the longest collection name. */
+    private static final int PREFIX_BYTES = 256;
 
     private static final int CHUNKED_PREFIX_BYTES = 16 << 10;
     /** Few steps, because bodies that have filled the memory together can only grow one at a time. */
@@ -26,17 +36,33 @@ record BodyReader(RequestBody body, Reservation memory) {
                 "The request body exceeds the limit of " + Limits.MAX_REQUEST_BYTES + " bytes; split the request");
     }
 
+    /** Reads too few bytes to need a reservation. */
+    static byte[] readPrefix(RequestBody body) {
+        checkDeclaredLength(body);
+        try {
+            return ClientConnection.CURRENT.get().monitorInput(body).readNBytes(PREFIX_BYTES);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void checkDeclaredLength(RequestBody body) {
+        if (body.getDeclaredLength().orElse(0) > Limits.MAX_REQUEST_BYTES) {
+            throw createPayloadFailure();
+        }
+    }
+
     /** Reserves memory before it reads, and reads nothing if the declared length is over the limit. */
     byte[] readBody() {
         OptionalLong declaredLength = body.getDeclaredLength();
-        if (declaredLength.orElse(0) > Limits.MAX_REQUEST_BYTES) {
-            throw createPayloadFailure();
-        }
+        checkDeclaredLength(body);
         if (body.isConsumed()) {
-            return new byte[0];
+            memory.reserveBytes((long) BODY_MEMORY_FACTOR * prefix.length);
+            return prefix;
         }
         memory.reserveBytes(BODY_MEMORY_FACTOR * declaredLength.orElse(CHUNKED_PREFIX_BYTES));
-        try (InputStream input = ClientConnection.CURRENT.get().monitorInput(body)) {
+        try (InputStream input = new SequenceInputStream(
+                new ByteArrayInputStream(prefix), ClientConnection.CURRENT.get().monitorInput(body))) {
             return declaredLength.isPresent()
                     ? readDeclaredBody(input, (int) declaredLength.getAsLong())
                     : readChunkedBody(input);

@@ -1,6 +1,7 @@
 package io.tidemark.broker.http;
 
 import io.helidon.webserver.CloseConnectionException;
+import io.tidemark.broker.admission.CarrierThreads;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -89,12 +90,15 @@ final class ClientConnection {
         }
     }
 
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the connection's thread writes it.
+    /** Only the connection's thread may call it. */
     int runTransfer(Transfer transfer) throws IOException {
         enterState(State.TRANSFERRING);
         int byteCount = transfer.transferBytes();
-        transferredBytes += Math.max(0, byteCount);
+        long previousBytes = transferredBytes;
+        transferredBytes = previousBytes + Math.max(0, byteCount);
         enterState(State.PROCESSING);
+        // The socket of a fast client never blocks.
+        CarrierThreads.yieldAfterBytes(previousBytes, transferredBytes);
         return byteCount;
     }
 

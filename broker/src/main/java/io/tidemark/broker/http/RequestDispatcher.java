@@ -50,9 +50,6 @@ final class RequestDispatcher implements Handler {
     /** The objects of a listing take up to this many times the size of its JSON. */
     private static final long LISTING_MEMORY_FACTOR = 4;
 
-    /** A batch holds this for each of its requests, also for a refused one. */
-    private static final long BATCH_ITEM_BYTES = 384;
-
     private final RouteTable routeTable;
     private final BatchRunner batchRunner;
     private final Authenticator authenticator;
@@ -148,14 +145,19 @@ final class RequestDispatcher implements Handler {
             ApiKey key = authorizeRequest(request, timedRoute.policy(), match.parameter());
             // A route without a collection has its own share, under a name that no collection can have.
             String shareName = match.parameter().isEmpty() ? path : match.parameter();
+            byte[] prefix = {};
+            if (timedRoute.endpoint() instanceof BatchRoute) {
+                // Until a batch is parsed, it shares only with the batches that start with the same collection.
+                prefix = readBatchPrefix(framer.getBody(), path);
+                shareName = path + "/" + batchRunner.findFirstCollection(prefix, key);
+            }
             acquirePermit(requestPermits, shareName, memoryBudget);
             try (Reservation memory = memoryBudget.openReservation()) {
                 memory.setCollectionName(shareName);
-                BodyReader body = new BodyReader(framer.getBody(), memory);
+                BodyReader body = new BodyReader(framer.getBody(), prefix, memory);
                 switch (timedRoute.endpoint()) {
                     case BatchRoute _ -> {
                         List<BatchParser.Item> items = BatchParser.parseBatch(readBody(body));
-                        memory.reserveBytes(BATCH_ITEM_BYTES * items.size());
                         batchRunner.runBatch(items, memory, key, arrivalNanos, response);
                     }
                     case JsonRoute route -> {
@@ -197,6 +199,15 @@ final class RequestDispatcher implements Handler {
             exchange.memory().reserveAllocatedBytes(LISTING_MEMORY_FACTOR * counter.getCount());
         }
         return body;
+    }
+
+    private byte[] readBatchPrefix(RequestBody body, String shareName) {
+        acquirePermit(requestPermits, shareName, memoryBudget);
+        try {
+            return BodyReader.readPrefix(body);
+        } finally {
+            requestPermits.releaseAmount(shareName, 1);
+        }
     }
 
     private byte[] readBody(BodyReader body) {

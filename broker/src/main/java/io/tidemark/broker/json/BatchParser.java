@@ -38,6 +38,12 @@ public final class BatchParser {
         return items;
     }
 
+    /** Returns the {@code path} of the first line of {@code prefix}, the start of a batch. */
+    public static String parseFirstPath(byte[] prefix) {
+        byte[] line = splitLines(prefix).stream().findFirst().orElse(prefix);
+        return JsonInput.parseBody(line, input -> readItem(input, line)).path();
+    }
+
     private static Item readItem(JsonInput input, byte[] body) {
         String path = null;
         int maxResponseBytes = UNLIMITED_RESPONSE_BYTES;

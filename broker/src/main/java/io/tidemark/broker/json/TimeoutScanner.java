@@ -3,24 +3,22 @@ package io.tidemark.broker.json;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tidemark.api.Limits;
+import io.tidemark.broker.admission.CarrierThreads;
 import java.util.Arrays;
 
 /** Finds a body's {@code timeout_ms} in one pass without allocation, so that it can bound the wait for the parser. */
 final class TimeoutScanner {
     private static final byte[] FIELD_NAME = "timeout_ms".getBytes(US_ASCII);
 
-    /** Virtual threads are not preempted. */
-    private static final int YIELD_INTERVAL_BYTES = 1 << 20;
-
     private TimeoutScanner() {}
 
     /** Validates nothing. Returns the longest timeout if the value is invalid, or after a top-level name with an escape. */
-    @SuppressWarnings("ThreadPriorityCheck")
     static int findTimeoutMs(byte[] body, int defaultTimeoutMs) {
         int depth = 0;
         boolean isTimeoutName = false;
         boolean hasEscape = false;
-        for (int index = 0, yieldIndex = YIELD_INTERVAL_BYTES; index < body.length; index++) {
+        for (int index = 0; index < body.length; index++) {
+            int tokenStart = index;
             switch (body[index]) {
                 case '{', '[' -> depth++;
                 case '}', ']' -> depth--;
@@ -46,10 +44,7 @@ final class TimeoutScanner {
                 }
                 default -> {}
             }
-            if (index >= yieldIndex) {
-                yieldIndex = index + YIELD_INTERVAL_BYTES;
-                Thread.yield();
-            }
+            CarrierThreads.yieldAfterBytes(tokenStart, index + 1L);
         }
         return defaultTimeoutMs;
     }

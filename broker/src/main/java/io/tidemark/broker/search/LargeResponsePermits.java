@@ -1,6 +1,6 @@
 package io.tidemark.broker.search;
 
-import com.google.common.util.concurrent.Striped;
+import io.tidemark.broker.admission.CollectionSemaphores;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -11,12 +11,12 @@ final class LargeResponsePermits {
     private static final long HEAP_BYTES_PER_PERMIT = 512 << 20;
 
     private final Semaphore permits;
-    private final Striped<Semaphore> collectionPermits;
+    private final CollectionSemaphores<Long> collectionPermits;
 
     LargeResponsePermits(long heapBytes) {
         int permitCount = (int) Math.max(1, heapBytes / HEAP_BYTES_PER_PERMIT);
         permits = new Semaphore(permitCount, /* fair= */ true);
-        collectionPermits = Striped.custom(1_024, () -> new Semaphore(Math.max(1, permitCount - 1), /* fair= */ true));
+        collectionPermits = new CollectionSemaphores<>(Math.max(1, permitCount - 1));
     }
 
     Semaphore getSharedPermits() {
@@ -25,6 +25,6 @@ final class LargeResponsePermits {
 
     /** A read acquires one of these before a shared one. */
     Semaphore getCollectionPermits(long collectionId) {
-        return collectionPermits.get(collectionId);
+        return collectionPermits.getSemaphore(collectionId);
     }
 }

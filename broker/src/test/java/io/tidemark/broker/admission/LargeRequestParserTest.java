@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.query.Deadline;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 
 class LargeRequestParserTest {
@@ -18,6 +20,32 @@ class LargeRequestParserTest {
         assertThat(LargeRequestParser.parseText("tickets", 100_000, deadline, Thread::currentThread))
                 .isNotSameAs(Thread.currentThread())
                 .matches(thread -> !thread.isVirtual());
+    }
+
+    @Test
+    void noOtherCollectionSharesTheExhaustedPermits() throws InterruptedException {
+        int permitCount = 2 * Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+        CountDownLatch started = new CountDownLatch(permitCount);
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        for (int count = 0; count < permitCount; count++) {
+            Thread.startVirtualThread(() -> LargeRequestParser.analyzePage("tenant-142", 1 << 20, deadline, () -> {
+                started.countDown();
+                return release.join();
+            }));
+        }
+        try {
+            started.await();
+            for (int number = 143; number < 400; number++) {
+                assertThat(LargeRequestParser.analyzePage(
+                                "tenant-" + number, 1 << 20, Deadline.startNow(1), () -> true))
+                        .isTrue();
+            }
+            assertThatThrownBy(() ->
+                            LargeRequestParser.analyzePage("tenant-142", 1 << 20, Deadline.startNow(1), () -> true))
+                    .hasMessageContaining("too many large requests");
+        } finally {
+            release.complete(true);
+        }
     }
 
     @Test

@@ -365,8 +365,9 @@ class StalledClientTest {
         setDescriptorLimit(3);
         try {
             await().atMost(TIMEOUT).ignoreExceptions().until(() -> {
-                boolean hasFailed =
-                        Files.readString(cluster.getLogFile("broker-0")).contains("Too many open files");
+                // A failure to open a file is logged with its path, and does not close the port.
+                boolean hasFailed = Files.readString(cluster.getLogFile("broker-0"))
+                        .contains("java.io.IOException: Too many open files");
                 if (!hasFailed) {
                     sendText("");
                 }

@@ -184,3 +184,19 @@ test("the slider's left end is readable while the horizon moves", async (context
   await waitForResults(page);
   assert.doesNotMatch(await page.locator("#results").innerText(), /snapshot_expired/);
 });
+
+test("the slider starts after the timestamps that a restart skipped", async (context) => {
+  const page = await openConsole(context, "restarted");
+  const { snapshot_ts } = await fixture.callApi("GET", "/v1/collections/restarted");
+  const status = await fixture.callApi("GET", "/v1/status");
+  assert.ok(status.resumed_ts <= snapshot_ts);
+  const json = { ...status, gc_horizon_ts: snapshot_ts - 3600e6, resumed_ts: snapshot_ts };
+  await page.route("**/v1/status", (route) => route.fulfill({ json }));
+  await waitUntil("the slider's left end at resumed_ts", async () => {
+    const slider = page.getByLabel("Snapshot time", { exact: true });
+    await slider.press("End");
+    const request = page.waitForRequest((sent) => sent.url().endsWith("/search") && sent.postDataJSON().snapshot_ts);
+    await slider.press("Home");
+    return (await request).postDataJSON().snapshot_ts === snapshot_ts;
+  });
+});

@@ -47,6 +47,7 @@ import picocli.CommandLine.Spec;
 public final class ImportCommand implements Callable<Integer> {
     static final int DEFAULT_BATCH_SIZE = 1000;
     static final int DEFAULT_CONCURRENCY = 4;
+    private static final int CHANGE_PAGE_SIZE = 10_000;
     private static final int MAX_CONCURRENCY = 64;
     /** Minutes of retries, as for the writes. */
     private static final int VERSION_READ_ATTEMPT_COUNT = 300;
@@ -197,8 +198,14 @@ public final class ImportCommand implements Callable<Integer> {
             int batchSize,
             int concurrency) {
         StoredCollection stored = new StoredCollection.Remote(versionClient, collection);
+        FencedWriter fencedWriter = new FencedWriter(
+                request -> client.write(collection, request),
+                stored::getLatestTs,
+                afterTs -> client.getChanges(collection, afterTs, CHANGE_PAGE_SIZE),
+                Uninterruptibles::sleepUninterruptibly);
         return new BatchWriter(
-                new FencedWriter(request -> client.write(collection, request), stored::getLatestTs)::commitWrite,
+                fencedWriter::commitWrite,
+                fencedWriter::releaseLeases,
                 stored,
                 Uninterruptibles::sleepUninterruptibly,
                 counts,

@@ -120,4 +120,11 @@ class CommandOutcomeTest {
         assertThat(runCommand("search", "--query-file=" + file)).isZero();
         assertThat(lastRequestBody).contains("\"query\":\"-kettle refund\"");
     }
+
+    @Test
+    void searchReadsANullBoundAsAbsent() {
+        assertThat(runCommand("search", "--filter={\"field\":\"a\",\"gte\":1,\"lt\":null}", "refund"))
+                .isZero();
+        assertThat(lastRequestBody).contains("{\"field\":\"a\",\"gte\":1}");
+    }
 }

@@ -1,13 +1,17 @@
 package io.tidemark.clustertests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.client.Document;
 import io.tidemark.client.GetRequest;
+import io.tidemark.client.Patch;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.WriteRequest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -15,6 +19,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +31,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports whose writes a proxy intercepts. */
 class InterruptedImportTest {
@@ -50,11 +57,16 @@ class InterruptedImportTest {
         cluster.close();
     }
 
-    @Test
-    void delayedWriteOfAnEarlierRunDoesNotOverwriteTheResumedImport() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void delayedWriteOfAnEarlierRunDoesNotOverwriteTheResumedImport(boolean hasCheckpoint) throws IOException {
+        String collection = "delayed-" + hasCheckpoint;
         Path file = Files.writeString(directory.resolve("delayed.csv"), "id,text\na,old\na,new\n");
         String[] arguments = {
-            "--collection=delayed", "--batch-size=1", "--checkpoint=" + directory.resolve("checkpoint"), file.toString()
+            "--collection=" + collection,
+            "--batch-size=1",
+            hasCheckpoint ? "--checkpoint=" + directory.resolve("checkpoint") : "--concurrency=4",
+            file.toString()
         };
         List<HttpRequest> delayedWrites = new CopyOnWriteArrayList<>();
         assertThat(importThroughProxy(delayedWrites::add, arguments).errors()).contains("no_response");
@@ -64,8 +76,8 @@ class InterruptedImportTest {
         HttpResponse<byte[]> lateResponse = sendRequest(delayedWrites.getFirst());
 
         GetRequest request = GetRequest.of(List.of("a"))
-                .withMinTs(client.getCollection("delayed").snapshotTs());
-        assertThat(client.getDocuments("delayed", request).documents())
+                .withMinTs(client.getCollection(collection).snapshotTs());
+        assertThat(client.getDocuments(collection, request).documents())
                 .extracting(StoredDocument::text)
                 .containsExactly("new");
         assertThat(lateResponse.body()).asString().contains("commit_deadline_passed");
@@ -92,7 +104,39 @@ class InterruptedImportTest {
         assertThat(result.errors()).contains("dropped during the import");
     }
 
-    /** A write for which {@code isWithheld} is true gets a proxy's 504, and does not reach the broker. */
+    @Test
+    void restoresAnAttributeThatFilledARequestAndKeepsItsCommitDeadline() {
+        String template = "{\"patches\":[{\"id\":\"1\",\"attributes\":{\"a\":\"%s\"}}]}";
+        int valueBytes = (16 << 20) - template.replace("%s", "").length();
+        String value = "x😀".repeat(10_000) + "x".repeat(valueBytes - 50_000);
+        WriteRequest patch = WriteRequest.ofPatches(List.of(new Patch("1", Map.of("a", value))))
+                .withTimeoutMs(30_000);
+        client.createCollection("largest");
+        long commitTs = client.write("largest", WriteRequest.ofUpserts(List.of(new Document("1", "").withVersion(1L))));
+        assertThatThrownBy(() -> client.write("largest", patch.withCommitDeadlineTs(commitTs)))
+                .hasMessageContaining("commit_deadline_passed");
+        client.write("largest", patch);
+        URI broker = cluster.getBrokers().getFirst();
+        String file = directory.resolve("largest.gz").toString();
+
+        CommandResult.runCommand(broker, "export", "--collection=largest", file).requireSuccess();
+        CommandResult.runCommand(broker, "import", "--collection=largest-copy", file)
+                .requireSuccess();
+
+        GetRequest request = GetRequest.of(List.of("1"))
+                .withMinTs(client.getCollection("largest-copy").snapshotTs())
+                .withTimeoutMs(30_000);
+        Map<String, Object> attributes = client.getDocuments("largest-copy", request)
+                .documents()
+                .getFirst()
+                .attributes();
+        assertThat(attributes.keySet()).containsExactly("a");
+        assertThat(value.equals(attributes.get("a")))
+                .as("the restored value is equal")
+                .isTrue();
+    }
+
+    /** A write of rows for which {@code isWithheld} is true gets a proxy's 504, and does not reach the broker. */
     private static CommandResult importThroughProxy(Predicate<HttpRequest> isWithheld, String... arguments)
             throws IOException {
         HttpServer proxy = HttpServer.create(
@@ -111,14 +155,12 @@ class InterruptedImportTest {
 
     private static void forwardRequest(HttpExchange exchange, Predicate<HttpRequest> isWithheld) throws IOException {
         try (exchange) {
+            byte[] body = exchange.getRequestBody().readAllBytes();
             HttpRequest request = HttpRequest.newBuilder(
                             cluster.getBrokers().getFirst().resolve(exchange.getRequestURI()))
-                    .method(
-                            exchange.getRequestMethod(),
-                            HttpRequest.BodyPublishers.ofByteArray(
-                                    exchange.getRequestBody().readAllBytes()))
+                    .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body))
                     .build();
-            if (request.uri().getPath().endsWith("/write") && isWithheld.test(request)) {
+            if (new String(body, StandardCharsets.UTF_8).contains("\"upserts\":[{") && isWithheld.test(request)) {
                 exchange.sendResponseHeaders(504, -1);
                 return;
             }

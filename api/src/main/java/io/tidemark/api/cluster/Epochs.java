@@ -57,6 +57,16 @@ public final class Epochs {
         return skip == null ? ts : findUnskippedTs(history, skip.getBeforeTs());
     }
 
+    /** Returns the timestamp from which every later one passes {@link #checkNotSkipped}, or 0 if none was skipped. */
+    public static long findLastSkipEndTs(EpochHistory history) {
+        return Stream.concat(
+                        history.getEpochsList().stream().map(Epoch::getResumedTs),
+                        history.getAbandonedRangesList().stream().map(TimestampRange::getBeforeTs))
+                .filter(endTs -> findSkip(history, endTs - 1) != null)
+                .max(Long::compare)
+                .orElse(0L);
+    }
+
     private static @Nullable TimestampRange findSkip(EpochHistory history, long ts) {
         for (Epoch epoch : history.getEpochsList()) {
             if (epoch.getAfterTs() < ts && ts < epoch.getResumedTs()) {

@@ -1,6 +1,7 @@
 package io.tidemark.broker.http;
 
 import io.helidon.http.Method;
+import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.Collection;
@@ -23,6 +24,7 @@ import io.tidemark.broker.write.WriteRequest;
 import io.tidemark.broker.write.WriteService;
 import io.tidemark.query.Deadline;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The handlers under {@code /v1/collections}. */
 public record CollectionRoutes(
@@ -50,7 +52,12 @@ public record CollectionRoutes(
                 new JsonRoute(Method.PUT, path, "create_collection", this::createCollection),
                 new JsonRoute(Method.GET, path, "get_collection", this::getCollection),
                 new JsonRoute(Method.DELETE, path, "drop_collection", this::dropCollection),
-                new JsonRoute(Method.POST, path + "/write", "write", this::commitWrite),
+                new JsonRoute(
+                        Method.POST,
+                        path + "/write",
+                        "write",
+                        List.of("timeout_ms", "commit_deadline_ts"),
+                        this::commitWrite),
                 new JsonRoute(Method.POST, path + "/search", "search", this::searchCollection),
                 new JsonRoute(Method.POST, path + "/get", "get", this::getDocuments),
                 new JsonRoute(Method.POST, path + "/scan", "scan", this::scanCollection),
@@ -109,18 +116,21 @@ public record CollectionRoutes(
 
     private JsonBody commitWrite(Exchange exchange) {
         String name = exchange.getCollectionName();
+        int timeoutMs = (int) exchange.getIntegerParameter("timeout_ms", 1, Limits.MAX_TIMEOUT_MS)
+                .orElse(WriteParser.DEFAULT_TIMEOUT_MS);
+        OptionalLong commitDeadlineTs = exchange.getIntegerParameter("commit_deadline_ts", 0, ReadParser.MAX_TIMESTAMP);
         byte[] body = exchange.readBody();
         // The timeout starts after the upload, so that a slow link cannot use it up.
         long arrivalNanos = System.nanoTime();
         BodyParser<WriteRequest> parser = new BodyParser<>(
-                WriteParser::parseWrite,
+                content -> WriteParser.parseWrite(content, timeoutMs, commitDeadlineTs),
                 ParsedRequestSizes::estimateWriteBytes,
                 request -> new Deadline(arrivalNanos, request.timeoutMs()));
         var parsed = parser.parseBody(
                 exchange,
                 body,
                 LargeRequestParser::parseWrite,
-                new Deadline(arrivalNanos, WriteParser.scanTimeoutMs(body)));
+                new Deadline(arrivalNanos, WriteParser.scanTimeoutMs(body, timeoutMs)));
         long commitTs = new PatchGuard(view, collections, writes, documents)
                 .commitWrite(name, parsed.request(), parsed.deadline(), exchange.memory());
         return json -> json.writeNumberProperty("commit_ts", commitTs);

@@ -69,6 +69,7 @@ public final class StatusResponse implements JsonBody {
         json.writeNumberProperty("latest_ts", status.getLatestTs());
         json.writeNumberProperty(
                 "gc_horizon_ts", Epochs.findUnskippedTs(view.getEpochHistory(), view.getGcHorizonTs()));
+        json.writeNumberProperty("resumed_ts", Epochs.findLastSkipEndTs(view.getEpochHistory()));
         json.writeNumberProperty("erased_through_ts", status.getErasedThroughTs());
         Responses.writeBlockers(json, "overdue_erasure_blockers", status.getOverdueErasure());
         json.writeNumberProperty("manifest_version", status.getManifestVersion());

@@ -18,7 +18,7 @@ import tools.jackson.core.JsonToken;
 
 /** Parses the body of {@code write}. */
 public final class WriteParser {
-    private static final int DEFAULT_TIMEOUT_MS = 5_000;
+    public static final int DEFAULT_TIMEOUT_MS = 5_000;
     /** A component can take twice as many bytes in the log as in JSON. */
     private static final int MAX_COMPONENT_COUNT = Limits.MAX_REQUEST_BYTES / Float.BYTES;
 
@@ -33,29 +33,35 @@ public final class WriteParser {
     }
 
     public static WriteRequest parseWrite(byte[] body) {
-        return JsonInput.parseBody(body, input -> new WriteParser(input).readWrite());
+        return parseWrite(body, DEFAULT_TIMEOUT_MS, OptionalLong.empty());
+    }
+
+    /** The defaults apply if {@code body} has no {@code timeout_ms} or no {@code commit_deadline_ts}. */
+    public static WriteRequest parseWrite(byte[] body, int defaultTimeoutMs, OptionalLong defaultDeadlineTs) {
+        return JsonInput.parseBody(
+                body, input -> new WriteParser(input).readWrite(defaultTimeoutMs, defaultDeadlineTs));
     }
 
     /** Returns a timeout that is no shorter than that of the parsed write. */
-    public static int scanTimeoutMs(byte[] body) {
-        return TimeoutScanner.findTimeoutMs(body, DEFAULT_TIMEOUT_MS);
+    public static int scanTimeoutMs(byte[] body, int defaultTimeoutMs) {
+        return TimeoutScanner.findTimeoutMs(body, defaultTimeoutMs);
     }
 
-    private WriteRequest readWrite() {
-        int timeoutMs = DEFAULT_TIMEOUT_MS;
+    private WriteRequest readWrite(int defaultTimeoutMs, OptionalLong defaultDeadlineTs) {
+        int timeoutMs = defaultTimeoutMs;
         OptionalLong commitDeadlineTs = OptionalLong.empty();
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
             switch (name) {
                 case "upserts" -> readOperations(this::readUpsert);
                 case "deletes" -> readOperations(this::readDelete);
                 case "patches" -> readOperations(this::readPatch);
-                case "timeout_ms" ->
-                    timeoutMs = input.readOptionalInteger(1, Limits.MAX_TIMEOUT_MS, DEFAULT_TIMEOUT_MS);
+                case "timeout_ms" -> timeoutMs = input.readOptionalInteger(1, Limits.MAX_TIMEOUT_MS, defaultTimeoutMs);
                 case "commit_deadline_ts" -> commitDeadlineTs = input.readOptionalLong(0, ReadParser.MAX_TIMESTAMP);
                 default -> throw input.refuseField("upserts, deletes, patches, timeout_ms or commit_deadline_ts");
             }
         }
-        return new WriteRequest(operations, timeoutMs, commitDeadlineTs);
+        return new WriteRequest(
+                operations, timeoutMs, commitDeadlineTs.isPresent() ? commitDeadlineTs : defaultDeadlineTs);
     }
 
     private void readOperations(Supplier<Operation.Builder> operationReader) {

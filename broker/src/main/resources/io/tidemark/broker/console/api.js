@@ -10,8 +10,8 @@
  * @typedef {{pin_id: string, snapshot_ts: number, expires_ts: number}} Pin
  * @typedef {{partition: number, lag_ms: number | null, delta_row_count: number, segment_count: number,
  *   keyword_readers: string[], vector_readers: string[]}} Partition
- * @typedef {{latest_ts: number, gc_horizon_ts: number, delta_row_count: number, segment_count: number,
- *   pin_count: number, indexing_paused: boolean, partitions: Partition[],
+ * @typedef {{latest_ts: number, gc_horizon_ts: number, resumed_ts: number, delta_row_count: number,
+ *   segment_count: number, pin_count: number, indexing_paused: boolean, partitions: Partition[],
  *   disks: {node: string, kind: string, low: boolean}[], damaged_objects: {key: string, state: string}[],
  *   raft_groups: {name: string, state: string}[],
  *   nodes: {name: string, roles: string[], alive: boolean, draining: boolean}[]}} Status

@@ -33,7 +33,12 @@ export async function refreshCluster(readsStatus) {
     updateTimeline({ horizonTs: undefined, pins });
   } else {
     renderStatus(status);
-    updateTimeline({ latestTs: status.latest_ts, horizonTs: status.gc_horizon_ts, pins });
+    updateTimeline({
+      latestTs: status.latest_ts,
+      horizonTs: status.gc_horizon_ts,
+      resumedTs: status.resumed_ts ?? 0,
+      pins,
+    });
   }
   if (pinOutcome instanceof ApiError) {
     updateChildren(getElement("#pins", HTMLElement), [createElement("p", "notice error", pinOutcome.message)]);

@@ -20,8 +20,8 @@ const latestButton = getElement("#latest-button", HTMLButtonElement);
 /** Dispatches `change` when the user selects a snapshot. */
 export const timelineEvents = new EventTarget();
 
-/** @type {{latestTs: number, horizonTs: number | undefined, createdTs: number, pins: Pin[]}} */
-const bounds = { latestTs: 0, horizonTs: undefined, createdTs: 0, pins: [] };
+/** @type {{latestTs: number, horizonTs: number | undefined, resumedTs: number, createdTs: number, pins: Pin[]}} */
+const bounds = { latestTs: 0, horizonTs: undefined, resumedTs: 0, createdTs: 0, pins: [] };
 /** @type {number | undefined} undefined for the latest snapshot */
 let selectedTs;
 /** @type {number | undefined} */
@@ -77,7 +77,9 @@ export function showAnsweredTs(timestamp) {
 function getOldestTs() {
   const horizonTs = bounds.horizonTs ?? getLatestTs() - DEFAULT_RETENTION_MICROS;
   const marginMicros = Math.min(HORIZON_MARGIN_MICROS, (getLatestTs() - horizonTs) / 2);
-  return Math.max(Math.min(horizonTs + marginMicros, ...bounds.pins.map((pin) => pin.snapshot_ts)), bounds.createdTs);
+  const retainedTs = Math.min(horizonTs + marginMicros, ...bounds.pins.map((pin) => pin.snapshot_ts));
+  // The timestamps just below resumedTs were skipped, and name no snapshot.
+  return Math.max(retainedTs, bounds.resumedTs, bounds.createdTs);
 }
 
 function renderTimeline() {

@@ -23,9 +23,11 @@ class TimeoutScannerTest {
     void findsOnlyTheTopLevelTimeout(int expectedMs, String json) {
         byte[] body = json.getBytes(UTF_8);
 
-        assertThat(WriteParser.scanTimeoutMs(body)).isEqualTo(expectedMs);
+        assertThat(WriteParser.scanTimeoutMs(body, WriteParser.DEFAULT_TIMEOUT_MS))
+                .isEqualTo(expectedMs);
         for (int length = 0; length < body.length; length++) {
-            assertThat(WriteParser.scanTimeoutMs(Arrays.copyOf(body, length))).isBetween(1, 30_000);
+            assertThat(WriteParser.scanTimeoutMs(Arrays.copyOf(body, length), WriteParser.DEFAULT_TIMEOUT_MS))
+                    .isBetween(1, 30_000);
         }
     }
 }

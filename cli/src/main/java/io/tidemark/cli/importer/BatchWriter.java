@@ -39,6 +39,7 @@ public final class BatchWriter {
     }
 
     private final ToLongFunction<WriteRequest> writeRequest;
+    private final Runnable flushListener;
     private final StoredCollection collection;
     private final VersionTies versionTies;
     private final Sleeper sleeper;
@@ -51,14 +52,29 @@ public final class BatchWriter {
 
     private volatile InputPosition position = InputPosition.START;
 
-    /** {@code writeRequest} returns the commit timestamp, and itself retries a few times as {@code Retry-After} says. */
-    public BatchWriter(
+    BatchWriter(
             ToLongFunction<WriteRequest> writeRequest,
             StoredCollection collection,
             Sleeper sleeper,
             ImportCounts counts,
             int batchSize,
             int concurrency) {
+        this(writeRequest, () -> {}, collection, sleeper, counts, batchSize, concurrency);
+    }
+
+    /**
+     * @param writeRequest returns the commit timestamp, and itself retries a few times as {@code Retry-After} says
+     * @param flushListener runs after a successful {@link #flushBatches}, when no attempt can still commit
+     */
+    public BatchWriter(
+            ToLongFunction<WriteRequest> writeRequest,
+            Runnable flushListener,
+            StoredCollection collection,
+            Sleeper sleeper,
+            ImportCounts counts,
+            int batchSize,
+            int concurrency) {
+        this.flushListener = flushListener;
         this.writeRequest = writeRequest;
         this.collection = collection;
         this.versionTies = new VersionTies(collection);
@@ -108,6 +124,7 @@ public final class BatchWriter {
     public void flushBatches() {
         queues.forEach(BatchQueue::sendBatch);
         queues.forEach(BatchQueue::awaitBatch);
+        flushListener.run();
     }
 
     /** Returns 0 until a batch commits. */

@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -27,6 +28,7 @@ final class CsvRowReader {
     /** The line below the header, and the row count at the end. */
     private static final Pattern PSQL_DECORATION = Pattern.compile("-[-+]*|\\(\\d+ rows?\\)");
 
+    private static final Pattern RULE_CELL = Pattern.compile(":?-[-+]*:?");
     private static final Pattern TOTALS_LABEL = Pattern.compile("(?i)((grand |sub)?totals?|sum):?");
 
     private final String fileName;
@@ -35,6 +37,11 @@ final class CsvRowReader {
     /** The line of the previous row if it has only its first cell, in a file with a title; otherwise 0. */
     private long titleLineNumber;
 
+    /** A row of aligned psql output with a cell that ends in "+". Only the next line shows whether that cell continues. */
+    private @Nullable Row deferredRow;
+
+    private boolean isPsqlAligned;
+    private boolean previousIdEndsWithPlus;
     private long latestHeaderLineNumber;
     private boolean previousIdHasDigit;
 
@@ -51,11 +58,49 @@ final class CsvRowReader {
             throws IOException {
         CsvHeader header = CsvHeader.readHeader(fileName, reader, requiredColumns, quoting);
         CsvRowReader rows = new CsvRowReader(fileName, header, sink);
-        if (quoting == Quoting.BACKSLASH) {
-            char delimiter = header.format.getDelimiterString().charAt(0);
-            BackslashRecordReader.readRecords(fileName, reader, delimiter, header.lastLineNumber + 1, rows::addRecord);
-        } else {
-            rows.readRecords(reader, quoting);
+        try {
+            if (quoting == Quoting.BACKSLASH) {
+                char delimiter = header.format.getDelimiterString().charAt(0);
+                BackslashRecordReader.readRecords(
+                        fileName, reader, delimiter, header.lastLineNumber + 1, rows::addRecord);
+            } else {
+                rows.readRecords(reader, quoting);
+            }
+        } catch (ImportException | IOException failure) {
+            if (rows.deferredRow != null) {
+                throw new ImportException(
+                        rows.deferredRow.formatLocation(),
+                        "a cell that ends with '+' may continue on the next line, which cannot be read: "
+                                + failure.getMessage());
+            }
+            throw failure;
+        }
+        rows.emitDeferredRow();
+    }
+
+    private void emitDeferredRow() {
+        Row row = deferredRow;
+        deferredRow = null;
+        if (row != null) {
+            sink.accept(row);
+        }
+    }
+
+    /** On a continuation line, psql leaves the cells that have ended blank. */
+    private void checkNoContinuation(List<String> cells) {
+        Row row = deferredRow;
+        if (row != null
+                && cells.size() > 1
+                && (header.getId(cells).isEmpty()
+                        || (previousIdEndsWithPlus
+                                && cells.stream()
+                                                .filter(cell -> !cell.isBlank())
+                                                .count()
+                                        == 1))) {
+            deferredRow = null;
+            throw new ImportException(
+                    row.formatLocation(),
+                    "a cell of this aligned psql output continues on the next line; export the rows with psql --csv");
         }
     }
 
@@ -117,14 +162,16 @@ final class CsvRowReader {
     }
 
     private void addRecord(List<String> cells, long lineNumber) {
+        checkNoContinuation(cells);
+        emitDeferredRow();
         boolean isPsqlDecoration = cells.size() == 1
                 && header.names.size() > 1
                 && PSQL_DECORATION.matcher(cells.getFirst()).matches();
-        // sqlcmd and SQL*Plus underline each column name.
-        boolean isHeaderRule = lineNumber == latestHeaderLineNumber + 1
-                && cells.stream()
-                        .allMatch(cell -> !cell.isEmpty() && CharMatcher.is('-').matchesAllOf(cell));
-        if (isPsqlDecoration || isHeaderRule || cells.stream().allMatch(String::isBlank)) {
+        boolean followsHeader = lineNumber == latestHeaderLineNumber + 1;
+        isPsqlAligned |= isPsqlDecoration && followsHeader;
+        if (isPsqlDecoration
+                || (followsHeader && isHeaderRule(cells))
+                || cells.stream().allMatch(String::isBlank)) {
             return;
         }
         if (header.isRepeatedBy(cells)) {
@@ -148,10 +195,26 @@ final class CsvRowReader {
                     fileName + ":" + lineNumber,
                     "the row '" + header.getId(cells) + "' has totals and no text; remove it");
         }
-        sink.accept(buildRow(lineNumber, cells));
+        deferredRow = buildRow(lineNumber, cells);
+        if (!isPsqlAligned || cells.stream().noneMatch(cell -> cell.endsWith("+"))) {
+            emitDeferredRow();
+        }
+        previousIdEndsWithPlus = deferredRow != null && header.getId(cells).endsWith("+");
         previousIdHasDigit = header.hasDigitInId(cells);
         titleLineNumber =
                 header.lastLineNumber > 1 && cells.stream().skip(1).allMatch(String::isEmpty) ? lineNumber : 0;
+    }
+
+    /** sqlcmd, SQL*Plus and Markdown underline each column name. A Markdown table's outer "|" adds an empty cell. */
+    private boolean isHeaderRule(List<String> cells) {
+        int startIndex = header.names.getFirst().isEmpty() && cells.getFirst().isBlank() ? 1 : 0;
+        int endIndex = cells.size()
+                - (header.names.getLast().isEmpty() && cells.getLast().isBlank() ? 1 : 0);
+        return cells.stream()
+                .limit(endIndex)
+                .skip(startIndex)
+                .map(String::strip)
+                .allMatch(RULE_CELL.asMatchPredicate());
     }
 
     private boolean isTotalsRow(List<String> cells) {

@@ -79,6 +79,10 @@ final class DocumentParts {
             Map<String, @Nullable Object> attributes = new LinkedHashMap<String, @Nullable Object>(parts.get(index));
             attributes.keySet().removeIf(storedNames::contains);
             if (markerName != null) {
+                if (DocumentSize.isOversizedPart(parts.get(index))) {
+                    patches.add(new Patch(operation.getId(), attributes));
+                    attributes.clear();
+                }
                 attributes.put(markerName, index + 1 < parts.size() ? index + 1L : null);
             }
             patches.add(new Patch(operation.getId(), attributes));

@@ -19,6 +19,7 @@ final class DocumentSize {
     /** Leaves room for the other fields of a request. */
     private static final int MAX_UPSERT_BYTES = Limits.MAX_REQUEST_BYTES - 256;
 
+    private static final int MIN_LAST_PART_CHARACTER_COUNT = 1024;
     private static final int NUMBER_CHARACTER_COUNT = 8;
 
     private DocumentSize() {}
@@ -48,6 +49,11 @@ final class DocumentSize {
                         || Json.MAPPER.writeValueAsBytes(document).length <= MAX_UPSERT_BYTES);
     }
 
+    /** Returns whether {@code part} leaves no room in a request for the marker and the id. */
+    static boolean isOversizedPart(Map<String, Object> part) {
+        return Json.MAPPER.writeValueAsBytes(part).length > MAX_UPSERT_BYTES - 6 * Limits.MAX_ID_BYTES;
+    }
+
     /** Returns the attributes in order: those for the upsert, then those for each patch that must follow it. */
     static List<Map<String, Object>> splitAttributes(Document document) {
         if (fitsInUpsert(document)) {
@@ -68,7 +74,34 @@ final class DocumentSize {
             }
             parts.getLast().put(attribute.getKey(), attribute.getValue());
         }
+        extendLastPart(parts);
         return parts;
+    }
+
+    /** Before a last part that is smaller than the marker, the document with its marker could exceed the size limit. */
+    private static void extendLastPart(List<Map<String, Object>> parts) {
+        if (parts.size() < 2) {
+            return;
+        }
+        Map<String, Object> previousPart = parts.get(parts.size() - 2);
+        for (String name : List.copyOf(previousPart.keySet()).reversed()) {
+            if (parts.getLast().entrySet().stream()
+                            .mapToLong(DocumentSize::countCharacters)
+                            .sum()
+                    >= MIN_LAST_PART_CHARACTER_COUNT) {
+                return;
+            }
+            Map<String, Object> extendedPart = new LinkedHashMap<>(previousPart);
+            extendedPart.keySet().retainAll(List.of(name));
+            extendedPart.putAll(parts.getLast());
+            if (extendedPart.size() > MAX_PART_ATTRIBUTE_COUNT
+                    || isOversizedPart(extendedPart)
+                    || !fitsInUpsert(new Document("", "", extendedPart))) {
+                return;
+            }
+            previousPart.remove(name);
+            parts.set(parts.size() - 1, extendedPart);
+        }
     }
 
     private static long countCharacters(Map.Entry<String, Object> attribute) {

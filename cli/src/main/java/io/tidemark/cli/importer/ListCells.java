@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -12,7 +13,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Reads a list from one cell: separated by commas, or as JSON, Python or PostgreSQL writes an array. */
+/** Reads a list from one cell: separated by commas, or as JSON, Python, R or PostgreSQL writes an array. */
 final class ListCells {
     static final String DESCRIPTION = "a list of strings, such as a, b or [\"a\", \"b\"] or {a,b}";
 
@@ -25,6 +26,11 @@ final class ListCells {
 
     /** Python means the word, and PostgreSQL the word with its quotes. */
     private static final Pattern AMBIGUOUS_SET = Pattern.compile("\\{'[^',]*+'}");
+
+    private static final Set<String> EMPTY_LISTS =
+            Set.of("set()", "c()", "list()", "character(0)", "integer(0)", "numeric(0)", "logical(0)");
+    private static final Pattern R_VECTOR_START =
+            Pattern.compile("(?:c|list)\\(\\s*+(?:[\"'`\\d-]|NA|NULL|TRUE|FALSE|[\\w.]++\\s*+[=(])");
 
     private static final Pattern BRACKETED_ELEMENT_START = Pattern.compile("\\[[^\\[\\]\"']*+\\].");
     private static final Pattern QUOTED_LIST_START = Pattern.compile("[\\[{(]\\s*[\"']|\\(\\)$");
@@ -41,8 +47,17 @@ final class ListCells {
     /** Returns empty for a cell in brackets that is not a flat array of strings or numbers. */
     static Optional<List<String>> parseCell(String cell) {
         String text = cell.strip();
-        if (text.equals("set()")) {
+        if (EMPTY_LISTS.contains(text)) {
             return Optional.of(List.of());
+        }
+        if (R_VECTOR_START.matcher(text).lookingAt()) {
+            return text.endsWith(")")
+                    ? parseElements(
+                            stripDelimiters(text.substring(text.indexOf('('))),
+                            JSON_ELEMENT,
+                            ListCells::parseJsonString,
+                            IS_NUMBER)
+                    : Optional.empty();
         }
         if (AMBIGUOUS_SET.matcher(text).matches()) {
             return Optional.empty();

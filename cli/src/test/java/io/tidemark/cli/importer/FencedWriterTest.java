@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ApiError;
+import io.tidemark.client.ChangesResponse;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,12 +18,34 @@ import org.junit.jupiter.api.io.TempDir;
 class FencedWriterTest {
     private static final WriteRequest WRITE = WriteRequest.ofDeletes(List.of("a"));
 
-    private final FencedWriter writer = new FencedWriter(this::commitWrite, () -> this.clusterTs);
+    private final FencedWriter writer = createWriter();
+    private final List<ChangesResponse.Change> changes = new ArrayList<>();
+    private boolean isFeedExpired;
     private long clusterTs = 1;
     private long writeDurationMicros = 1;
     private long lastDeadlineTs;
 
+    private FencedWriter createWriter() {
+        return new FencedWriter(
+                this::commitWrite, () -> clusterTs, this::readChanges, delay -> clusterTs += delay.toNanos() / 1000);
+    }
+
+    private ChangesResponse readChanges(long afterTs) {
+        if (isFeedExpired) {
+            throw new TidemarkClientException(410, new ApiError("snapshot_expired", "", false, null), null);
+        }
+        return changes.stream()
+                .filter(change -> change.commitTs() > afterTs)
+                .findFirst()
+                .map(change -> new ChangesResponse(List.of(change), change.commitTs()))
+                .orElse(new ChangesResponse(List.of(), clusterTs));
+    }
+
     private long commitWrite(WriteRequest request) {
+        if (request.commitDeadlineTs() == null) {
+            changes.add(new ChangesResponse.Change(++clusterTs, request));
+            return clusterTs;
+        }
         lastDeadlineTs = request.commitDeadlineTs();
         clusterTs += writeDurationMicros;
         if (clusterTs > lastDeadlineTs) {
@@ -67,5 +91,39 @@ class FencedWriterTest {
 
             assertThat(Checkpoint.readFile(file).hasPendingWrites()).isEqualTo(quietEpochMs != 0);
         }
+    }
+
+    @Test
+    void writesOnlyAfterTheDeadlinesOfAStoppedRun() {
+        writeDurationMicros = 1_000_000;
+        for (int writeCount = 1; writeCount < 30; writeCount++) {
+            isFeedExpired = writeCount % 2 == 0;
+            long earlierDeadlineTs = lastDeadlineTs;
+            FencedWriter nextWriter = createWriter();
+            for (int index = 0; index < writeCount; index++) {
+                assertThat(nextWriter.commitWrite(WRITE)).isGreaterThan(earlierDeadlineTs);
+            }
+        }
+    }
+
+    @Test
+    void doesNotWaitForAFinishedRunOrForOtherClients() {
+        writer.commitWrite(WRITE);
+        writer.releaseLeases();
+        long startTs = commitWrite(WRITE);
+
+        assertThat(createWriter().commitWrite(WRITE)).isEqualTo(startTs + 2);
+    }
+
+    @Test
+    void releaseLeavesTheLeaseOfAConcurrentRun() {
+        writer.commitWrite(WRITE);
+        FencedWriter concurrentWriter = createWriter();
+        concurrentWriter.commitWrite(WRITE);
+        long concurrentDeadlineTs = lastDeadlineTs;
+        writer.commitWrite(WRITE);
+        writer.releaseLeases();
+
+        assertThat(createWriter().commitWrite(WRITE)).isGreaterThan(concurrentDeadlineTs);
     }
 }

@@ -372,4 +372,34 @@ class InputFormatsTest {
                         + "{'tidemark_export_end':{'document_count':1024}}"))
                 .hasSize(1024);
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"|----|------|", "| :--- | ---: |", "|:-:|:-:|", "|----+------|"})
+    void skipsTheRuleOfAMarkdownTable(String rule) throws IOException {
+        assertThat(readDocuments("| id | text |\n" + rule + "\n| 1 | a |\n")).containsExactly(new Document("1", "a"));
+    }
+
+    @Test
+    void readsAnRVectorOrRefusesIt() throws IOException {
+        assertThat(readListCell("c(\"a\", \"b, c\")")).isEqualTo(List.of("a", "b, c"));
+        assertThat(readListCell("list(1, 2)")).isEqualTo(List.of("1", "2"));
+        assertThat(readListCell("character(0)")).isEqualTo(List.of());
+        assertThat(readListCell("c(x), f(x)")).isEqualTo(List.of("c(x)", "f(x)"));
+        for (String cell : List.of("c(NA, \"a\")", "c(x = \"a\")", "c(\"a\", \"b", "list(c(\"a\"))")) {
+            assertThatThrownBy(() -> readListCell(cell)).hasMessageContaining(ListCells.DESCRIPTION);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {" 2 | one+\n   | two", " 2 | one+\n   | ", " 2+| one\n b | ", " 2 | one+\n   | \"two\" x"})
+    void stopsBeforeAMultilineRowOfAlignedPsqlOutput(String row) {
+        assertThatThrownBy(() -> readDocuments(" id | text\n----+------\n 1 | C++\n" + row + "\n(2 rows)\n"))
+                .hasMessageStartingWith("file:4:");
+        assertThat(operations).extracting(Operation::document).containsExactly(new Document("1", "C++"));
+    }
+
+    @Test
+    void readsALastPsqlRowThatEndsWithAPlus() throws IOException {
+        assertThat(readDocuments(" id | text\n----+------\n 1 | C++\n")).containsExactly(new Document("1", "C++"));
+    }
 }

@@ -270,4 +270,27 @@ class VersionedImportTest {
                         .map(InputPosition.START::advancePast))
                 .doesNotHaveDuplicates();
     }
+
+    private void checkLargestDocument(int lastLength) {
+        Map<String, Object> attributes = new LinkedHashMap<>();
+        attributes.put("a", "x".repeat((20 << 20) - 60 - lastLength));
+        attributes.put("b", "x".repeat(lastLength));
+        attributes.put("c", 1L);
+        importDocument(new Document("a", "", attributes).withVersion(5L));
+
+        assertThat(collection.listDocuments().getFirst().attributes().keySet())
+                .as("the restored attribute names")
+                .containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void restoresADocumentAtTheSizeLimit() {
+        checkLargestDocument(10 << 20);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "clients/import_marker_at_both_limits", message = "the restored attribute names")
+    void restoresADocumentAtTheSizeLimitWhoseLastLargeAttributeFillsARequest() {
+        checkLargestDocument((16 << 20) - 60);
+    }
 }

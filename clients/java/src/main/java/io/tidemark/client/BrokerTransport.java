@@ -66,7 +66,11 @@ final class BrokerTransport implements AutoCloseable {
     }
 
     <T> T executeCall(Call call, Class<T> responseType) {
-        byte[] body = call.body() == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(call.body());
+        byte[] body = switch (call.body()) {
+            case null -> new byte[0];
+            case byte[] encoded -> encoded;
+            case Object value -> Json.MAPPER.writeValueAsBytes(value);
+        };
         for (int attempt = 1; ; attempt++) {
             long retryAfterMs = 0;
             try {

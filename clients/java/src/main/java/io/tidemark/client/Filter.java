@@ -99,7 +99,7 @@ public sealed interface Filter {
 
     private static @Nullable Long parseBound(JsonNode node, String name) {
         JsonNode bound = node.get(name);
-        if (bound == null) {
+        if (bound == null || bound.isNull()) {
             return null;
         }
         if (!bound.isIntegralNumber() || !bound.canConvertToLong()) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A thread-safe client of one cluster. Every call throws {@link TidemarkClientException} when it fails.
@@ -29,6 +30,7 @@ import tools.jackson.databind.JsonNode;
 public final class TidemarkClient implements AutoCloseable {
     private static final int DEFAULT_READ_TIMEOUT_MS = 1000;
     private static final int DEFAULT_SCAN_TIMEOUT_MS = 10_000;
+    private static final int MAX_REQUEST_BYTES = 16 << 20;
     private static final int DEFAULT_WRITE_TIMEOUT_MS = 5000;
     private static final int OTHER_TIMEOUT_MS = 30_000;
 
@@ -90,12 +92,30 @@ public final class TidemarkClient implements AutoCloseable {
      */
     public long write(String collection, WriteRequest request) {
         int timeoutMs = Objects.requireNonNullElse(request.timeoutMs(), DEFAULT_WRITE_TIMEOUT_MS);
-        Call call = new Call("POST", formatPath(collection, "/write"), request, timeoutMs, false);
+        Call call = createWriteCall(formatPath(collection, "/write"), request, timeoutMs);
         long commitTs = transport.executeCall(call, WriteResponse.class).commitTs();
         if (readsOwnWrites) {
             commits.recordCommit(collection, commitTs);
         }
         return commitTs;
+    }
+
+    /** If the operations alone fill the body, the other fields become query parameters. */
+    private static Call createWriteCall(String path, WriteRequest request, int timeoutMs) {
+        byte[] body = Json.MAPPER.writeValueAsBytes(request);
+        if (body.length > MAX_REQUEST_BYTES) {
+            ObjectNode operations = Json.MAPPER.valueToTree(request);
+            operations.removeIf(field -> !field.isArray() || field.isEmpty());
+            byte[] compactBody = Json.MAPPER.writeValueAsBytes(operations);
+            if (compactBody.length <= MAX_REQUEST_BYTES) {
+                String query = "?timeout_ms=" + timeoutMs
+                        + (request.commitDeadlineTs() == null
+                                ? ""
+                                : "&commit_deadline_ts=" + request.commitDeadlineTs());
+                return new Call("POST", path + query, compactBody, timeoutMs, false);
+            }
+        }
+        return new Call("POST", path, body, timeoutMs, false);
     }
 
     /** Returns one page of hits. */

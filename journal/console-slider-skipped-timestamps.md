@@ -1,0 +1,10 @@
+# The console's slider spanned skipped timestamps
+
+**Found by** the independent tester of the clients. After a restart, positions in the downtime got `snapshot_expired`.
+
+**Cause.** The slider started at `gc_horizon_ts`, which a restart leaves before the skipped range.
+
+**Fix.** The status has `resumed_ts`, and the slider starts there at the earliest. Earlier snapshots need a pin or the API.
+A key that may not read the status can still select a skipped timestamp, and gets the error.
+
+**Test.** `console/tests/states.test.js`.

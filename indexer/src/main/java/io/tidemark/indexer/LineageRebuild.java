@@ -6,6 +6,7 @@ import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.DocumentKey;
 import io.tidemark.index.segment.MergeFilter;
 import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
 import io.tidemark.indexer.RebuildPlanner.Step;
 import java.io.IOException;
@@ -36,7 +37,7 @@ record LineageRebuild(
         List<SegmentInfo> outputs = workspace.mergeSegments(
                 new MergePolicy.Merge(parts, olderSegments.isEmpty()),
                 SegmentCache.COMPONENTS,
-                new MergeFilter(createRowPredicate(step), _ -> true),
+                new MergeFilter(createRowPredicate(step), (_, version) -> version),
                 steps.size() > 1);
         List<SegmentInfo> segments = new ArrayList<>(MergePolicy.listOrdinarySegments(outputs));
         segments.addAll(
@@ -61,7 +62,10 @@ record LineageRebuild(
     /** Operation timestamps and client versions stay in the ordinary segments. */
     private List<SegmentInfo> mergeHistory(List<SegmentInfo> inputs, MergeFilter.RowPredicate rows) throws IOException {
         return workspace.mergeSegments(
-                new MergePolicy.Merge(inputs, true), SegmentCache.COMPONENTS, new MergeFilter(rows, _ -> false), true);
+                new MergePolicy.Merge(inputs, true),
+                SegmentCache.COMPONENTS,
+                new MergeFilter(rows, (_, _) -> RowSource.NO_VERSION),
+                true);
     }
 
     /** The manifest's segments may have been merged across the start of the step, so they are rebuilt as they were. */

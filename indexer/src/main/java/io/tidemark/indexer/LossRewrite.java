@@ -96,9 +96,14 @@ final class LossRewrite {
         }
         for (SegmentInfo segment :
                 newerSegments.stream().filter(target::mayShareCollection).toList()) {
-            if (workspace.tryFetchFiles(segment, List.of())) {
+            boolean hasRowsFile = workspace.tryFetchFiles(segment, List.of());
+            if (hasRowsFile) {
                 filter.addNewerSources(segment);
-            } else if (segment.getAfterTs() >= view.getLogTruncatedTs()) {
+            }
+            boolean mayBeReplayed = !hasRowsFile
+                    || DamagedSegment.listSegments(manifest).stream()
+                            .anyMatch(damaged -> damaged.info().equals(segment));
+            if (mayBeReplayed && segment.getAfterTs() >= view.getLogTruncatedTs()) {
                 filter.addNewerSources(RebuildPlanner.createLogRange(segment.getAfterTs(), segment.getThroughTs()));
             }
         }

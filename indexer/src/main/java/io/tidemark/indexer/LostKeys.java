@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.DocumentKey;
@@ -15,8 +16,10 @@ import io.tidemark.index.segment.Segment;
 import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Predicate;
@@ -31,6 +34,9 @@ final class LostKeys {
     private final Set<Long> collectionIds;
     private final List<Segment> newerSegments = new ArrayList<>();
     private final Set<DocumentKey> loggedKeys = new HashSet<>();
+    /** The highest version among the upserts that are resolved after the loss. */
+    private final Map<DocumentKey, Long> loggedVersionsByKey = new HashMap<>();
+
     private Predicate<DocumentKey> isCandidate = this::isAffected;
 
     /** Starts with all keys of the collections that {@code lost} may have. */
@@ -98,16 +104,37 @@ final class LostKeys {
             newerSegments.addAll(workspace.openSegments(List.of(source), List.of()));
             return;
         }
-        workspace.readLog(
-                source.getAfterTs(),
-                source.getThroughTs(),
-                slice -> slice.mutations().stream()
-                        .filter(mutation -> mutation.operation().getIsPatch()
-                                ? countsPatches
-                                : !mutation.operation().hasVersion())
-                        .map(ResolvedMutation::createKey)
-                        .filter(isCandidate)
-                        .forEach(loggedKeys::add));
+        workspace.readLog(source.getAfterTs(), source.getThroughTs(), slice -> {
+            if (!countsPatches) {
+                recordLoggedVersions(slice.mutations());
+            }
+            slice.mutations().stream()
+                    .filter(mutation -> mutation.operation().getIsPatch()
+                            ? countsPatches
+                            : !mutation.operation().hasVersion())
+                    .map(ResolvedMutation::createKey)
+                    .filter(isCandidate)
+                    .forEach(loggedKeys::add);
+        });
+    }
+
+    /** Records the versioned upserts of a log range that is resolved after the loss. Those that were void must stay so. */
+    private void recordLoggedVersions(List<Mutation> mutations) {
+        for (Mutation mutation : mutations) {
+            DocumentKey key = ResolvedMutation.createKey(mutation);
+            if (mutation.operation().hasVersion() && !mutation.operation().getIsDelete() && isCandidate.test(key)) {
+                loggedVersionsByKey.merge(key, mutation.operation().getVersion(), Math::max);
+            }
+        }
+    }
+
+    /** A version above all logged ones is only lowered to them, so they stay void and the document can be sent again. */
+    private long mapVersion(DocumentKey key, long version) {
+        if (!containsKey(key)) {
+            return version;
+        }
+        long loggedVersion = loggedVersionsByKey.getOrDefault(key, RowSource.NO_VERSION);
+        return loggedVersion < version ? loggedVersion : RowSource.NO_VERSION;
     }
 
     boolean hasClientVersion(SegmentInfo segment) throws IOException {
@@ -133,8 +160,7 @@ final class LostKeys {
                 new MergePolicy.Merge(workspace.loadSegment(segment, components), false),
                 components,
                 new MergeFilter(
-                        (key, _, _) -> !components.isEmpty() && !(removesRows && isAffected(key)),
-                        key -> !containsKey(key)),
+                        (key, _, _) -> !components.isEmpty() && !(removesRows && isAffected(key)), this::mapVersion),
                 false);
     }
 

@@ -115,6 +115,35 @@ class AcceptedLossTest extends RepairFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void keepsAnUpsertWithAnOlderVersionVoid(boolean isReplayed) throws Exception {
+        SegmentInfo lost = flushSegment(
+                1000,
+                Stream.of(1, 2, 3)
+                        .map(document -> createUpsert(document).setVersion(VERSION))
+                        .toArray(Operation.Builder[]::new));
+        Operation.Builder[] operations = {
+            createUpsert(1).setVersion(3), createUpsert(2).setVersion(9), createPatch(3)
+        };
+        if (isReplayed) {
+            SegmentInfo newer = flushSegment(0, operations);
+            loseBothSegments(lost, getObject(newer, "text"));
+            acceptLoss(lost);
+            acceptLoss(newer);
+        } else {
+            loseObject(lost, "text");
+            waitUntilLost();
+            commitOperations(Stream.of(operations).limit(2));
+            acceptLoss(lost);
+        }
+        AWAIT.until(this::isStoreValid);
+
+        assertThat(readVersions()).isEqualTo(Map.of(2, 9));
+        commitOperations(Stream.of(createUpsert(1).setVersion(VERSION)));
+        assertThat(readVersions()).isEqualTo(Map.of(1, VERSION, 2, 9));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void replaysVersionsWhileASegmentOfAnotherCollectionIsLost(boolean restoresCopy) throws Exception {
         WriteRecord.Builder archive = WriteRecord.newBuilder().setCollectionId(FakeCluster.COLLECTION_ID + 1);
         IntStream.range(0, 9000).mapToObj(RepairFixture::createUpsert).forEach(archive::addOperations);

@@ -272,9 +272,12 @@ public final class SegmentWriter {
         while (merger.advanceKey()) {
             merger.visitVersions(job.afterTs(), distributor);
             merger.visitOperations(job.afterTs(), job.operationsPerKey(), liveRows::appendOperation);
-            if (filter.clientVersions().test(merger.getKey())) {
-                merger.visitClientVersions(job.afterTs(), liveRows::appendClientVersion);
-            }
+            merger.visitClientVersions(job.afterTs(), (commitTs, version) -> {
+                long mappedVersion = filter.clientVersions().mapVersion(merger.getKey(), version);
+                if (mappedVersion != RowSource.NO_VERSION) {
+                    liveRows.appendClientVersion(commitTs, mappedVersion);
+                }
+            });
             liveRows.finishKey(merger.getKey());
             endedRows.finishKey(merger.getKey());
         }

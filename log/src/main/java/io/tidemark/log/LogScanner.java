@@ -29,6 +29,7 @@ final class LogScanner implements AutoCloseable {
     private final ConsumerEnvironment environment;
     private final RecordFilter filter;
     private final Map<Integer, ShardReader> readers = new HashMap<>();
+    private final MemberHealth memberHealth;
     private long positionTs;
     private int failureCount;
 
@@ -38,6 +39,7 @@ final class LogScanner implements AutoCloseable {
         this.history = history;
         this.environment = environment;
         this.filter = filter;
+        this.memberHealth = new MemberHealth(environment::readNanos);
         this.positionTs = afterTs;
     }
 
@@ -98,6 +100,7 @@ final class LogScanner implements AutoCloseable {
     }
 
     private void scanPage(CutPage page, RecordSink sink) throws InterruptedException {
+        memberHealth.startScan();
         for (Cut cut : page.cuts()) {
             for (ShardRange range : cut.getRangesList()) {
                 long lastTs = range.getFirstCommitTs() + range.getRecordCount() - 1;
@@ -136,7 +139,7 @@ final class LogScanner implements AutoCloseable {
     }
 
     private ShardReader openReader(int shardId) {
-        return new ShardReader(() -> LogFormat.getShard(view, shardId), filter, environment);
+        return new ShardReader(() -> LogFormat.getShard(view, shardId), filter, environment, memberHealth);
     }
 
     @Override

@@ -36,6 +36,7 @@ final class ShardReader implements AutoCloseable {
     private final Supplier<LogShard> latestShard;
     private final RecordFilter filter;
     private final ConsumerEnvironment environment;
+    private final MemberHealth health;
     private final Queue<Entry> entries = new ArrayDeque<>();
     /** Selected entries of the current range that match it. */
     private final Queue<Entry> verifiedEntries = new ArrayDeque<>();
@@ -58,11 +59,13 @@ final class ShardReader implements AutoCloseable {
     /** A stream without entries, whose first page shows that {@code member} is reachable. */
     private record Probe(String member, PageStream stream) {}
 
-    ShardReader(Supplier<LogShard> latestShard, RecordFilter filter, ConsumerEnvironment environment) {
+    ShardReader(
+            Supplier<LogShard> latestShard, RecordFilter filter, ConsumerEnvironment environment, MemberHealth health) {
         this.latestShard = latestShard;
         this.shard = latestShard.get();
         this.filter = filter;
         this.environment = environment;
+        this.health = health;
         this.slowLinkEndNanos = environment.readNanos();
         this.memberIndex = environment.chooseMemberIndex(shard.getMembersCount());
     }
@@ -92,6 +95,8 @@ final class ShardReader implements AutoCloseable {
                 refreshMembers();
                 if (mayRedirect && redirectToPreferredMember()) {
                     mayRedirect = false;
+                } else {
+                    leaveSuspectedMember();
                 }
                 receivePage();
             }
@@ -153,14 +158,48 @@ final class ShardReader implements AutoCloseable {
         }
     }
 
+    /** After a failure of its own, the reader tries every member in turn instead, because all may be suspected wrongly. */
+    private void leaveSuspectedMember() {
+        String member = shard.getMembers(memberIndex);
+        if (failureCount > 0 || hasPrefetchedEvent() || !health.isSuspected(member)) {
+            return;
+        }
+        for (int offset = 1; offset < shard.getMembersCount(); offset++) {
+            int index = (memberIndex + offset) % shard.getMembersCount();
+            if (!health.isSuspected(shard.getMembers(index)) && !isPenalized(shard.getMembers(index))) {
+                close();
+                failureNanos.put(member, environment.readNanos());
+                memberIndex = index;
+                return;
+            }
+        }
+    }
+
+    private boolean hasPrefetchedEvent() {
+        return stream != null && stream.hasEvent();
+    }
+
+    private boolean isPenalized(String member) {
+        Long failedNanos = failureNanos.get(member);
+        return failedNanos != null && environment.readNanos() - failedNanos < FAILED_MEMBER_PENALTY_NANOS;
+    }
+
     private boolean redirectToPreferredMember() throws InterruptedException {
         int preferredIndex = shard.getMembersList().indexOf(preferredMember);
-        if (preferredIndex < 0 || preferredIndex == memberIndex || (stream != null && stream.hasEvent())) {
+        if (preferredIndex < 0
+                || preferredIndex == memberIndex
+                || hasPrefetchedEvent()
+                || health.isSlow(preferredMember)) {
             return false;
         }
         Long failedNanos = failureNanos.get(preferredMember);
-        if (failedNanos != null
-                && (environment.readNanos() - failedNanos < FAILED_MEMBER_PENALTY_NANOS || !probePreferredMember())) {
+        Long timeoutNanos = health.findTimeoutNanos(preferredMember);
+        if (timeoutNanos != null && (failedNanos == null || timeoutNanos - failedNanos > 0)) {
+            // The reply to a probe may be older than the other shard's timeout.
+            cancelProbe();
+            failureNanos.put(preferredMember, timeoutNanos);
+        }
+        if (failureNanos.containsKey(preferredMember) && (isPenalized(preferredMember) || !probePreferredMember())) {
             return false;
         }
         close();
@@ -206,6 +245,8 @@ final class ShardReader implements AutoCloseable {
         // The timeout doubles after each round over all members, so that a member that is merely slow can reply.
         long timeoutMs =
                 SILENCE_TIMEOUT_MS << Math.min(failureCount / shard.getMembersCount(), MAX_TIMEOUT_DOUBLING_COUNT);
+        boolean isPrefetched = stream.hasEvent();
+        long startNanos = environment.readNanos();
         switch (awaitEvent(stream, timeoutMs)) {
             case Event.Page(EntryPage page) -> {
                 preferredMember = page.getPreferredMember();
@@ -213,11 +254,17 @@ final class ShardReader implements AutoCloseable {
                 if (page.getThroughIndex() > throughIndex) {
                     throughIndex = page.getThroughIndex();
                     failureCount = 0;
+                    if (!isPrefetched) {
+                        health.recordAwaitedPage(member, environment.readNanos() - startNanos);
+                    }
                 }
             }
             case Event.End() -> close();
             case Event.Failure(Throwable cause) -> throw abandonMember(member, String.valueOf(cause.getMessage()));
-            case null -> throw abandonMember(member, "no entry within " + timeoutMs + " ms");
+            case null -> {
+                health.recordTimeout(member);
+                throw abandonMember(member, "no entry within " + timeoutMs + " ms");
+            }
         }
     }
 

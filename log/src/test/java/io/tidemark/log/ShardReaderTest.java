@@ -20,7 +20,8 @@ class ShardReaderTest {
             LogShard.newBuilder().addAllMembers(List.of(LEADER, "b", "c")).build();
 
     private final Network network = new Network();
-    private final ShardReader reader = new ShardReader(() -> SHARD, new RecordFilter.ByCollection(1), network);
+    private final ShardReader reader = new ShardReader(
+            () -> SHARD, new RecordFilter.ByCollection(1), network, new MemberHealth(network::readNanos));
     private long nextIndex;
 
     @Test

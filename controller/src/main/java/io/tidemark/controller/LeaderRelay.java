@@ -6,8 +6,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a stream to the leader through a follower while no leader sends cuts directly. Time is counted in checks, so a
- * pause of this process does not count. Confined to the client's loop.
+ * Keeps a stream to the leader through a follower while the direct stream is delayed in either direction: no cut arrives,
+ * or the cuts do not acknowledge this node's pings. Time is counted in checks, so a pause of this process does not count.
+ * Confined to the client's loop.
  */
 final class LeaderRelay {
     static final long CHECK_INTERVAL_MICROS = 200_000;
@@ -16,12 +17,15 @@ final class LeaderRelay {
     private static final int MIN_TIMEOUT_CHECK_COUNT = 5;
 
     private static final int MAX_TIMEOUT_CHECK_COUNT = 80;
+    /** Below the timeout, because each new relayed stream costs the leader a full view. */
+    private static final int RECOVERED_CHECK_COUNT = 2;
 
     private final Function<String, WatchCall> callFactory;
     private @Nullable WatchCall call;
     private String directLeaderAddress = "";
-    private int directSilenceCount;
-    private int relaySilenceCount;
+    private long checkNumber;
+    private long directDelayCheckCount;
+    private long relayDelayCheckCount;
     private int timeoutCheckCount = MIN_TIMEOUT_CHECK_COUNT;
     private int followerIndex = ThreadLocalRandom.current().nextInt();
 
@@ -36,28 +40,41 @@ final class LeaderRelay {
     }
 
     void checkStreams(List<WatchCall> directCalls) {
-        directSilenceCount++;
+        checkNumber++;
+        directDelayCheckCount++;
         for (WatchCall directCall : directCalls) {
             if (directCall.takeLeaderContact()) {
                 directLeaderAddress = directCall.getAddress();
-                directSilenceCount = 0;
+                directDelayCheckCount = Math.min(directDelayCheckCount, directCall.measureDelay(checkNumber));
             }
         }
-        if (directSilenceCount < MIN_TIMEOUT_CHECK_COUNT) {
+        if (directDelayCheckCount < (call == null ? MIN_TIMEOUT_CHECK_COUNT : RECOVERED_CHECK_COUNT)) {
             timeoutCheckCount = MIN_TIMEOUT_CHECK_COUNT;
             closeCall("the leader is reachable");
             return;
         }
-        if (call != null && call.takeLeaderContact()) {
-            relaySilenceCount = 0;
-            timeoutCheckCount = MIN_TIMEOUT_CHECK_COUNT;
-        } else if (call != null && ++relaySilenceCount >= timeoutCheckCount) {
-            // A large view may need longer.
-            timeoutCheckCount = Math.min(2 * timeoutCheckCount, MAX_TIMEOUT_CHECK_COUNT);
-            closeCall("it relays no cuts");
+        if (call != null) {
+            checkRelayedCall(call);
         }
         if (call == null || call.isClosed()) {
             openCall(directCalls);
+        }
+    }
+
+    private void checkRelayedCall(WatchCall relayedCall) {
+        relayDelayCheckCount++;
+        // A full view on the delayed direct stream moves the requests there, and only that of a new relay moves them
+        // back.
+        if (relayedCall.takeLeaderContact() && relayedCall.carriesRequests()) {
+            relayDelayCheckCount = relayedCall.measureDelay(checkNumber);
+            if (relayDelayCheckCount < RECOVERED_CHECK_COUNT && relayedCall.hasAcknowledgedPing()) {
+                timeoutCheckCount = MIN_TIMEOUT_CHECK_COUNT;
+            }
+        }
+        if (relayDelayCheckCount >= timeoutCheckCount) {
+            // A large view may need longer, and all links may be slow.
+            timeoutCheckCount = Math.min(2 * timeoutCheckCount, MAX_TIMEOUT_CHECK_COUNT);
+            closeCall("its cuts are missing or late");
         }
     }
 
@@ -70,7 +87,7 @@ final class LeaderRelay {
         directLeaderAddress = "";
         if (!addresses.isEmpty()) {
             call = callFactory.apply(addresses.get(Math.floorMod(followerIndex++, addresses.size())));
-            relaySilenceCount = 0;
+            relayDelayCheckCount = 0;
         }
     }
 

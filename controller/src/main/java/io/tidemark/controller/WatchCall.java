@@ -10,7 +10,9 @@ import io.tidemark.controller.proto.RelayGrpc;
 import io.tidemark.controller.proto.ServerMessage;
 import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeContext;
+import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,10 +28,12 @@ final class WatchCall implements MemberStream, ClientResponseObserver<ClientMess
     private final ClientProtocol protocol;
     private final SendBudget budget = new SendBudget(() -> getRequests().isReady());
     private final AtomicLong queuedBytes = new AtomicLong();
+    private final Queue<Long> pendingPings = new ArrayDeque<>();
     private @Nullable ClientCallStreamObserver<ClientMessage> requests;
     private boolean isClosed;
     private boolean hasFailed;
     private boolean hasLeaderContact;
+    private long acknowledgedPing;
 
     private WatchCall(String address, EventLoop loop, ClientProtocol protocol) {
         this.address = address;
@@ -59,6 +63,22 @@ final class WatchCall implements MemberStream, ClientResponseObserver<ClientMess
         boolean hadContact = hasLeaderContact;
         hasLeaderContact = false;
         return hadContact;
+    }
+
+    /** Sends ping {@code checkNumber}, and returns the age in checks of the oldest ping that is not acknowledged. */
+    long measureDelay(long checkNumber) {
+        pendingPings.removeIf(ping -> ping <= acknowledgedPing);
+        pendingPings.add(checkNumber);
+        sendMessage(ClientMessage.newBuilder().setPing(checkNumber).build());
+        return checkNumber - pendingPings.element();
+    }
+
+    boolean hasAcknowledgedPing() {
+        return acknowledgedPing > 0;
+    }
+
+    boolean carriesRequests() {
+        return protocol.isLeaderStream(this);
     }
 
     boolean isClosed() {
@@ -114,7 +134,10 @@ final class WatchCall implements MemberStream, ClientResponseObserver<ClientMess
 
     /** After a refused update, such as one of another cluster, the stream's later replies must not be trusted. */
     private void handleMessage(ServerMessage message) {
-        hasLeaderContact |= message.getUpdatesCount() > 0 && !message.getIsFromFollower();
+        if (message.getUpdatesCount() > 0 && !message.getIsFromFollower()) {
+            hasLeaderContact = true;
+            acknowledgedPing = message.hasAcknowledgedPing() ? message.getAcknowledgedPing() : Long.MAX_VALUE;
+        }
         try {
             protocol.handleMessage(this, message);
         } catch (RuntimeException e) {

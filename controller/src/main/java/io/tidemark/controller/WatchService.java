@@ -30,10 +30,11 @@ final class WatchService extends ControllerGrpc.ControllerImplBase {
         return new GrpcSession((ServerCallStreamObserver<ServerMessage>) responses);
     }
 
-    /** The fields and the outbound stream are guarded by the member's lock. */
+    /** The non-volatile fields and the outbound stream are guarded by the member's lock. */
     private final class GrpcSession implements Session, StreamObserver<ClientMessage> {
         private final ServerCallStreamObserver<ServerMessage> responses;
         private final SendBudget budget;
+        private volatile long latestPing;
         private boolean isClosed;
         private long announcedVersion = Memberships.UNCONFIRMED_VERSION;
 
@@ -47,7 +48,7 @@ final class WatchService extends ControllerGrpc.ControllerImplBase {
         @Override
         public void sendMessage(ServerMessage message) {
             announceMembership();
-            writeMessage(message);
+            writeMessage(message.toBuilder().setAcknowledgedPing(latestPing).build());
         }
 
         /** Followers and replaced members announce it too, for a node whose command line does not name the leader. */
@@ -74,6 +75,11 @@ final class WatchService extends ControllerGrpc.ControllerImplBase {
 
         @Override
         public void onNext(ClientMessage message) {
+            if (message.hasPing()) {
+                // Not dispatched: a relay does not shorten the member's queue.
+                latestPing = message.getPing();
+                return;
+            }
             dispatcher.accept(member -> {
                 if (!isClosed) {
                     announceMembership();

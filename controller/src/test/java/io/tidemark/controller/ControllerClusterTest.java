@@ -28,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,8 @@ class ControllerClusterTest {
     private final List<Integer> ports = new ArrayList<>();
     private final Map<Integer, Member> members = new TreeMap<>();
     private final List<Throwable> raftFailures = new CopyOnWriteArrayList<>();
+    private final ConditionFactory poller =
+            Polling.createPoller(Duration.ofSeconds(30), Duration.ofMillis(20)).ignoreExceptions();
     private NodeContext clientContext;
     private RemoteControllerClient client;
 
@@ -134,10 +137,7 @@ class ControllerClusterTest {
 
     @Test
     void clientThatIsCutOffFromOnlyTheLeaderIsServed() throws Exception {
-        var poller = Polling.createPoller(Duration.ofSeconds(30), Duration.ofMillis(20))
-                .ignoreExceptions();
-        String leader =
-                poller.until(() -> members.get(ports.getFirst()).raft().findLeader(), address -> address != null);
+        String leader = awaitLeader();
         try (TcpProxy proxy = new TcpProxy(leader)) {
             proxy.setDropping(true);
             clientContext.redirectChannel(leader, proxy.getAddress());
@@ -150,6 +150,46 @@ class ControllerClusterTest {
             long targetTs = client.getView().getLatestCut().getTs() + 2_000_000;
             poller.until(() -> client.requestFreshCut().get() > targetTs);
         }
+    }
+
+    @Test
+    void requestIsRelayedIfOnlyTheLeadersMessagesArrive() throws Exception {
+        try (TcpProxy proxy = openLeaderProxy()) {
+            long cutTs = awaitFreshCut();
+            proxy.setDroppingRequests(true);
+
+            assertThat(client.requestFreshCut().get()).isGreaterThan(cutTs);
+        }
+    }
+
+    @Test
+    void requestIsRelayedIfCutsArriveSteadilyButLate() throws Exception {
+        try (TcpProxy proxy = openLeaderProxy();
+                NodeContext context = createContext(Role.INDEXER, 0);
+                RemoteControllerClient writer = RemoteControllerClient.connect(context)) {
+            awaitFreshCut();
+            // Each cut needs 250 ms, and all of them twice the timeout of a request.
+            proxy.setBytesPerSecond(64 << 10);
+            String prefix = "x".repeat(16 << 10);
+            for (int i = 0; i < 40; i++) {
+                writer.submitCommand(ControllerFixtures.createCollection(prefix + i, 1))
+                        .get();
+            }
+            long cutTs = writer.getView().getLatestCut().getTs();
+
+            assertThat(client.requestFreshCut().get()).isGreaterThan(cutTs);
+        }
+    }
+
+    private TcpProxy openLeaderProxy() throws IOException {
+        String leader = awaitLeader();
+        TcpProxy proxy = new TcpProxy(leader);
+        clientContext.redirectChannel(leader, proxy.getAddress());
+        return proxy;
+    }
+
+    private String awaitLeader() {
+        return poller.until(() -> members.get(ports.getFirst()).raft().findLeader(), address -> address != null);
     }
 
     private long awaitFreshCut() throws InterruptedException {

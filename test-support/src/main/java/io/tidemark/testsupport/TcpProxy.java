@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 
 /** A slow or interrupted link to a loopback port. Thread-safe. */
 public final class TcpProxy implements Closeable {
@@ -20,6 +21,7 @@ public final class TcpProxy implements Closeable {
     private final int targetPort;
     private volatile long bytesPerSecond = Long.MAX_VALUE;
     private volatile boolean isDropping;
+    private volatile boolean isDroppingRequests;
 
     public TcpProxy(String targetAddress) throws IOException {
         targetPort = URI.create("tcp://" + targetAddress).getPort();
@@ -42,6 +44,11 @@ public final class TcpProxy implements Closeable {
         this.isDropping = isDropping;
     }
 
+    /** Like {@link #setDropping}, but only for the bytes that clients send. */
+    public void setDroppingRequests(boolean isDroppingRequests) {
+        this.isDroppingRequests = isDroppingRequests;
+    }
+
     private void acceptConnections() {
         try {
             while (true) {
@@ -56,20 +63,20 @@ public final class TcpProxy implements Closeable {
     private void serveConnection(Socket client) {
         try (client;
                 Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
-            executor.execute(() -> copyBytes(server, client));
-            copyBytes(client, server);
+            executor.execute(() -> copyBytes(server, client, () -> isDropping));
+            copyBytes(client, server, () -> isDropping || isDroppingRequests);
         } catch (IOException | RejectedExecutionException _) {
             // The client sees a closed connection.
         }
     }
 
-    private void copyBytes(Socket source, Socket target) {
+    private void copyBytes(Socket source, Socket target, BooleanSupplier shouldDrop) {
         byte[] buffer = new byte[16 << 10];
         try (source;
                 target) {
             target.setTcpNoDelay(true);
             for (int byteCount; (byteCount = source.getInputStream().read(buffer)) >= 0; ) {
-                if (!isDropping) {
+                if (!shouldDrop.getAsBoolean()) {
                     target.getOutputStream().write(buffer, 0, byteCount);
                     Thread.sleep(Duration.ofSeconds(byteCount).dividedBy(bytesPerSecond));
                 }

@@ -148,6 +148,11 @@ public final class ClientProtocol {
         }
     }
 
+    /** Returns true if requests and shard reports are sent on {@code stream}. */
+    public boolean isLeaderStream(MemberStream stream) {
+        return stream.equals(leader);
+    }
+
     public void expireRequests() {
         failRequests(
                 monotonicMicros.getAsLong(),

@@ -7,7 +7,8 @@ missing `raft-meta` ended every start with `NOT_FORMATTED`.
 exception that `StorageRepair.isCorruption` did not accept.
 
 **Fix.** `StoredSegment` parses the names itself and treats an empty file as a segment without entries. A directory without
-`raft-meta` is moved aside as corrupt. `StorageRepair` also creates a missing snapshot directory, and `LogRepair` renames a closed
+`raft-meta` was moved aside as corrupt, and now [keeps its log](full-disk-empties-raft-meta.md).
+`StorageRepair` also creates a missing snapshot directory, and `LogRepair` renames a closed
 segment that a crash left shorter than its name.
 
 **Tests.** `DamagedFileTest.memberStartsWithoutAFile` and `memberStartsWithAnEmptyOpenSegment`. There is no cost.

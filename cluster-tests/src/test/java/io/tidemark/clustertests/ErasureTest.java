@@ -225,7 +225,7 @@ class ErasureTest {
                 marker.createDocument().text());
         Path raftDirectory = Path.of(cluster.getNode("log-2").dataDirectory(), "raft");
         for (String file : marker.findFiles(raftDirectory)) {
-            Files.writeString(raftDirectory.resolve(file).resolveSibling("raft-meta"), "term=corrupt");
+            Files.writeString(raftDirectory.resolve(file).resolveSibling("configuration"), "corrupt");
         }
         await().atMost(TIMEOUT)
                 .pollInterval(Duration.ofSeconds(1))

@@ -4,11 +4,9 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.zip.CRC32C;
 import org.apache.ratis.io.CorruptedFileException;
 
@@ -21,17 +19,11 @@ final class ChecksummedFiles {
 
     /** Replaces {@code path} atomically and durably. */
     static void writeFile(Path path, Path temporaryPath, ByteString payload) throws IOException {
-        // The AtomicFileOutputStream of Ratis would rename the file even after a failed write.
-        try (OutputStream output = Files.newOutputStream(temporaryPath)) {
-            output.write(ByteBuffer.allocate(HEADER_BYTES)
-                    .putInt(FORMAT_VERSION)
-                    .putInt(computeChecksum(FORMAT_VERSION, payload))
-                    .array());
-            output.write(payload.toByteArray());
-        }
-        StorageSync.syncPath(temporaryPath);
-        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-        StorageSync.syncPath(path.resolveSibling(""));
+        byte[] header = ByteBuffer.allocate(HEADER_BYTES)
+                .putInt(FORMAT_VERSION)
+                .putInt(computeChecksum(FORMAT_VERSION, payload))
+                .array();
+        StorageSync.replaceFile(path, temporaryPath, ByteString.copyFrom(header).concat(payload));
     }
 
     static ByteString readFile(Path path) throws IOException {

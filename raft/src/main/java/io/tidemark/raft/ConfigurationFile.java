@@ -3,6 +3,7 @@ package io.tidemark.raft;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /** A checksummed copy of the Raft configuration, which Ratis stores without a checksum. */
@@ -23,10 +24,24 @@ final class ConfigurationFile {
 
     /** Replaces the file of Ratis with the copy, if there is one. The log has every later configuration. */
     void restoreRatisFile() throws IOException {
+        Path ratisPath = path.resolveSibling(RATIS_FILE_NAME);
         if (Files.exists(path)) {
-            Files.write(
-                    path.resolveSibling(RATIS_FILE_NAME),
-                    ChecksummedFiles.readFile(path).toByteArray());
+            Files.write(ratisPath, ChecksummedFiles.readFile(path).toByteArray());
+        } else if (Files.exists(ratisPath) && Files.size(ratisPath) == 0 && hasConfigurationEntry()) {
+            // Ratis empties the file if its write fails, and writes it again when it applies the entry.
+            Files.delete(ratisPath);
         }
+    }
+
+    private boolean hasConfigurationEntry() throws IOException {
+        AtomicBoolean isFound = new AtomicBoolean();
+        for (StoredSegment segment :
+                StoredRaftLog.listSegments(path.resolveSibling("")).reversed()) {
+            segment.readEntries(entry -> isFound.compareAndSet(false, entry.hasConfigurationEntry()));
+            if (isFound.get()) {
+                return true;
+            }
+        }
+        return false;
     }
 }

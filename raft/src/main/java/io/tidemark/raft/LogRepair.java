@@ -40,11 +40,12 @@ final class LogRepair {
 
     /**
      * @param snapshot the snapshot's last entry, with an index of -1 if there is no snapshot
+     * @return the term of the last entry of the log, or of {@code snapshot} if the log is empty
      * @throws CorruptedFileException if entries between the snapshot and the log are missing
      */
-    static void repairLog(Path logDirectory, TermIndex snapshot) throws IOException {
+    static long repairLog(Path logDirectory, TermIndex snapshot) throws IOException {
         List<StoredSegment> segments = new ArrayList<>(StoredRaftLog.listSegments(logDirectory));
-        repairTail(segments);
+        long lastEntryTerm = repairTail(segments);
         while (!segments.isEmpty()) {
             StoredSegment first = segments.getFirst();
             if (first.startIndex() > snapshot.getIndex() + 1) {
@@ -54,7 +55,7 @@ final class LogRepair {
                                 + snapshot.getIndex());
             }
             if (continuesSnapshot(first, snapshot)) {
-                return;
+                return lastEntryTerm;
             }
             // Segments after one that the snapshot covers may be valid. Those after a conflict are not, and they are
             // deleted first, so that a crash cannot hide the conflict.
@@ -64,6 +65,7 @@ final class LogRepair {
             Files.delete(obsolete.path());
             StorageSync.syncPath(logDirectory);
         }
+        return snapshot.getTerm();
     }
 
     private static boolean continuesSnapshot(StoredSegment segment, TermIndex snapshot) throws IOException {
@@ -80,11 +82,12 @@ final class LogRepair {
                 : prefix.term >= snapshot.getTerm();
     }
 
-    /** Leaves a last segment that has entries, and whose {@code endIndex} is that of its last entry. */
-    private static void repairTail(List<StoredSegment> segments) throws IOException {
+    /** Leaves a last segment that has entries, and whose {@code endIndex} is that of its last entry. Returns its term, or 0. */
+    private static long repairTail(List<StoredSegment> segments) throws IOException {
         while (!segments.isEmpty()) {
             StoredSegment last = segments.removeLast();
-            long endIndex = last.startIndex() + truncateTornEntry(last) - 1;
+            ValidPrefix prefix = truncateTornEntry(last);
+            long endIndex = last.startIndex() + prefix.entryCount - 1;
             Path path = last.path();
             if (endIndex < last.startIndex()) {
                 Files.delete(path);
@@ -95,15 +98,16 @@ final class LogRepair {
                 path = Files.move(path, path.resolveSibling("log_" + last.startIndex() + "-" + endIndex));
             }
             segments.add(new StoredSegment(path, last.startIndex(), endIndex));
-            return;
+            return prefix.term;
         }
+        return 0;
     }
 
     /**
-     * Truncates an open segment after its last valid entry, and returns the entry count. Ratis reports a partly written
+     * Truncates an open segment after its last valid entry, and returns what remains. Ratis reports a partly written
      * entry as corruption, and one power loss can leave one on every member, so it must not cost the whole directory.
      */
-    private static long truncateTornEntry(StoredSegment segment) throws IOException {
+    private static ValidPrefix truncateTornEntry(StoredSegment segment) throws IOException {
         ValidPrefix prefix = new ValidPrefix();
         try {
             segment.readEntries(prefix::addEntry);
@@ -116,6 +120,6 @@ final class LogRepair {
                 file.truncate(prefix.sizeBytes).force(true);
             }
         }
-        return prefix.entryCount;
+        return prefix;
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.raft;
 
+import com.google.common.reflect.Reflection;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -29,6 +30,7 @@ import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.raftlog.RaftLogIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogCache;
+import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +104,17 @@ final class RatisInternals {
                 .orElse(-1);
         ((RaftLogIndex) readField(readField(log, "fileLogWorker"), "safeCacheEvictIndex"))
                 .updateToMax(throughIndex, _ -> {});
+    }
+
+    /** Stores each term and vote in {@code termFile}. Ratis would replace its file with an empty one after a failed write. */
+    static void replaceTermFile(RaftServer.Division division, TermFile termFile) {
+        RaftStorage storage = division.getRaftStorage();
+        InvocationHandler handler = (_, method, arguments) ->
+                method.getName().equals("getMetadataFile") ? termFile : invokeMethod(storage, method, arguments);
+        // Ratis stores a term under this monitor.
+        synchronized (division) {
+            writeField(division.getRaftLog(), "storage", Reflection.newProxy(RaftStorage.class, handler));
+        }
     }
 
     /** Ratis ends an election whose term it cannot store, reports nothing, and leaves the member a candidate. */

@@ -153,6 +153,7 @@ final class RatisMember implements AutoCloseable {
         RatisInternals.startServer(server, groupId);
         try {
             division = server.getDivision(groupId);
+            RatisInternals.replaceTermFile(division, new TermFile(logDirectory));
             RatisInternals.allowCacheEviction(division.getRaftLog(), StoredRaftLog.listSegments(logDirectory));
             storageSync.syncAfterStart(context.getConfig().dataDirectory());
             RatisInternals.enableElections(division);

@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 final class StorageRepair {
     private static final Logger LOG = LoggerFactory.getLogger(StorageRepair.class);
-    private static final String TERM_FILE_NAME = "raft-meta";
     private static final String BOOTSTRAP_CONFIGURATION_FILE_NAME = "raft-meta.bootstrap";
     private static final List<String> FILE_PARSERS = List.of(
             "LogSegment.readSegmentFile(",
@@ -39,23 +38,22 @@ final class StorageRepair {
     static void repairFiles(Path logDirectory) throws IOException {
         // Ratis stores the initial peers, and would refuse to start with others.
         Files.deleteIfExists(logDirectory.resolve(BOOTSTRAP_CONFIGURATION_FILE_NAME));
-        Files.deleteIfExists(logDirectory.resolve(TERM_FILE_NAME + ".tmp"));
+        TermFile termFile = new TermFile(logDirectory);
+        termFile.deleteTemporaryFile();
         if (Files.notExists(logDirectory) || MoreFiles.listFiles(logDirectory).isEmpty()) {
             return;
         }
-        if (Files.notExists(logDirectory.resolve(TERM_FILE_NAME))) {
-            throw new CorruptedFileException(logDirectory.toFile(), TERM_FILE_NAME + " is missing");
-        }
-        new ConfigurationFile(logDirectory).restoreRatisFile();
         Path snapshotDirectory = logDirectory.resolveSibling(RaftStorageDirectory.STATE_MACHINE_DIR_NAME);
         undoInterruptedInstallation(snapshotDirectory);
         List<Path> snapshots = StoredRaftLog.listSnapshots(snapshotDirectory);
-        LogRepair.repairLog(
+        long lastEntryTerm = LogRepair.repairLog(
                 logDirectory,
                 snapshots.isEmpty()
                         ? TermIndex.valueOf(0, -1)
                         : SimpleStateMachineStorage.getTermIndexFromSnapshotFile(
                                 snapshots.getLast().toFile()));
+        termFile.repairFile(lastEntryTerm);
+        new ConfigurationFile(logDirectory).restoreRatisFile();
     }
 
     /** Ratis publishes a received snapshot with two renames, between which there is no snapshot directory. */

@@ -153,6 +153,7 @@ final class EntryPublisher implements AutoCloseable {
                 EntryPage page = member.readPage(
                         position,
                         filter,
+                        /* isPrefetch= */ position > request.getAfterIndex(),
                         sizeBytes -> !request.getIsSinglePage() || reservation.tryAddEntry(sizeBytes));
                 boolean isOversized =
                         request.getMaxPageBytes() > 0 && page.getSerializedSize() > request.getMaxPageBytes();
@@ -162,7 +163,9 @@ final class EntryPublisher implements AutoCloseable {
                                         .setRequiredBytes(page.getSerializedSize())
                                         .build()
                                 : page);
-                if (isOversized || (request.getIsSinglePage() && page.getThroughIndex() > position)) {
+                if (isOversized
+                        || page.getRequiredBytes() > 0
+                        || (request.getIsSinglePage() && page.getThroughIndex() > position)) {
                     endStream();
                     call.onCompleted();
                 }

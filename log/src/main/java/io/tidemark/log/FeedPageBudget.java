@@ -17,7 +17,7 @@ final class FeedPageBudget {
 
         /** Never refuses an entry of ordinary size, or the only large one. */
         boolean tryAddEntry(int entryBytes) {
-            if (entryBytes <= 2 * LogWriter.MAX_BATCH_BYTES) {
+            if (entryBytes <= ShardMember.LARGE_ENTRY_BYTES) {
                 return true;
             }
             synchronized (FeedPageBudget.this) {

@@ -38,6 +38,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
     private static final long OPERATION_OVERHEAD_BYTES = 160;
 
     private static final int CHANGE_READ_TIMEOUT_SECONDS = 5;
+    private static final long MAX_PREFETCH_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
     private final ControllerClient controller;
     private final ConsumerEnvironment environment;
@@ -51,7 +52,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
 
     RemoteLogClient(Function<String, Channel> channels, ControllerClient controller) {
         this.controller = controller;
-        this.environment = new GrpcConsumerEnvironment(channels);
+        this.environment = new GrpcConsumerEnvironment(channels, new PrefetchBudget(MAX_PREFETCH_BYTES));
         this.history = new CutHistory(controller);
         this.writer = new WriterLoop(controller, history, channels);
         controller.addCutListener(cut -> {

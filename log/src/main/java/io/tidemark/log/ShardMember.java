@@ -38,6 +38,9 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     /** With more readers and indexers than this, a leader alone would spend too long on their pages. */
     static final int MAX_LEADER_SUBSCRIBER_COUNT = 16;
 
+    /** An entry above this size is a single large write. */
+    static final int LARGE_ENTRY_BYTES = 2 * LogWriter.MAX_BATCH_BYTES;
+
     /** Subscribers that a lagging member sends to the leader never return, so one pause must not count as lag. */
     private static final int MAX_LAGGING_CHECK_COUNT = 10;
 
@@ -129,11 +132,17 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
 
     /** Returns a bounded page of the applied entries above {@code afterIndex}. May block on the disk. */
     EntryPage readPage(long afterIndex, RecordFilter filter) throws IOException {
-        return readPage(afterIndex, filter, _ -> true);
+        return readPage(afterIndex, filter, /* isPrefetch= */ false, _ -> true);
     }
 
-    /** Fails with {@code RESOURCE_EXHAUSTED} if {@code memoryCheck} rejects the size in bytes of an entry. */
-    EntryPage readPage(long afterIndex, RecordFilter filter, IntPredicate memoryCheck) throws IOException {
+    /**
+     * Fails with {@code RESOURCE_EXHAUSTED} if {@code memoryCheck} rejects the size in bytes of an entry.
+     *
+     * <p>A consumer must not hold a large entry of each shard, so one is only ever the first entry of a page. With
+     * {@code isPrefetch}, that page has {@code required_bytes} instead of entries.
+     */
+    EntryPage readPage(long afterIndex, RecordFilter filter, boolean isPrefetch, IntPredicate memoryCheck)
+            throws IOException {
         List<EntrySummary> entries = state.listEntries(afterIndex, MAX_PAGE_ENTRY_COUNT);
         if (entries == null) {
             throw Status.OUT_OF_RANGE
@@ -145,6 +154,13 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
         long readBytes = 0;
         long pageBytes = 0;
         for (EntrySummary entry : entries) {
+            if (entry.sizeBytes() > LARGE_ENTRY_BYTES && filter.matchesEntry(entry)) {
+                if (page.getEntriesCount() > 0) {
+                    break;
+                } else if (isPrefetch) {
+                    return page.setRequiredBytes(entry.sizeBytes()).build();
+                }
+            }
             page.setThroughIndex(entry.index());
             Entry.Builder pageEntry = page.addEntriesBuilder()
                     .setIndex(entry.index())

@@ -35,8 +35,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The process's RPC server and channels. Callbacks run on Netty event loops, so they must not block. */
 public final class NodeContext implements AutoCloseable {
+    /** The transport buffers up to this much for each call whose receiver requests no message. */
+    public static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+
     private static final int MAX_MESSAGE_BYTES = Integer.MAX_VALUE;
-    private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
     private static final int KEEPALIVE_SECONDS = 10;
     /** A name is resolved again only after a connection attempt fails, and a vacated IP address sends no reset. */
     private static final int CONNECT_TIMEOUT_MS = 3_500;

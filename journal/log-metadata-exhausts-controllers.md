@@ -1,10 +1,10 @@
 # A long log_retention filled the controllers' heaps
 
 **Found** as a lead by the independent tester of the operator's tools: with `log_retention=25h`, a controller's live heap grew from 20
-to 155 MiB over 113,000 manifest changes.
+to 155 MiB over 113,000 manifest changes. With `-Xmx144m`, all three controllers exited with `OutOfMemoryError` after 70,000.
 
 **Cause.** The controllers keep every cut and merge record of the retained log, because a restore needs them, and nothing limited their
-size. All members have the same state, so they would fail together. In a snapshot of that workload, a record had 182 bytes, and 5.2 times
+size. All members have the same state, so they fail together. In a snapshot of that workload, a record had 182 bytes, and 5.2 times
 that once parsed. On a busy machine, 199 MB of records took 1.4 s to serialize, which another thread does, and 4.1 s to parse.
 
 **Fix.** The state counts those bytes. While their estimate exceeds a third of the leader's heap, or 3 GiB, the leader marks its cuts,

@@ -33,7 +33,10 @@ It does not fall back by itself, which would turn one lost object into a silent 
 `CatalogBackupWriterTest.eachSlowCopyHasABackupWithItsSegments`, `ClusterIdentityTest.recoverCopiesEveryCollectionFromTheStoreAlone`.
 
 **Cost.** Calculated from the defaults: replaced segments stay for up to 9 minutes, a purge takes 14 minutes instead of 10, and `max_erasure_delay` must
-exceed 14 minutes. The space was not measured.
+exceed 14 minutes.
+
+`pinned-cursors` expects the disk use to fall by a fifth within 100 s of the last write, which is inside the hold. In one run on 3 overloaded cores, it fell
+only from 4.4 to 4.2 kB a document, so `disk_falls_back` failed. That run also failed its latency, recall and paging gates, and had no control without the hold.
 
 ## Open: a copy of over an hour
 

@@ -36,7 +36,8 @@ It does not fall back by itself, which would turn one lost object into a silent 
 exceed 14 minutes.
 
 `pinned-cursors` expects the disk use to fall by a fifth within 100 s of the last write, which is inside the hold. In one run on 3 overloaded cores, it fell
-only from 4.4 to 4.2 kB a document, so `disk_falls_back` failed. That run also failed its latency, recall and paging gates, and had no control without the hold.
+only from 4.4 to 4.2 kB a document, so `disk_falls_back` failed. That run also failed its latency, recall and paging gates. In another developer's
+single runs, the gate failed with this fix and passed before it. The gate and the promised restore conflict, and the restore was given priority.
 
 ## Open: a copy of over an hour
 

@@ -6,11 +6,15 @@
 
 **Cause.** The check compared a shard's snapshot only with the unflushed entries. The controllers retain flushed ones too, for pins and `log_retention`.
 
-**Fix.** The node exits and names the pin if one holds a compacted change, because another member may still have it. Otherwise it makes the controllers
-truncate the log through the compacted cuts, which the abandoned history had already expired. Feeds then get `snapshot_expired`, and repairs use other sources.
+**Fix.** The node exits and names the pin if one holds a compacted change, because another member may still have it. Otherwise it starts, and
+consumers read those entries from the restored members.
 
-Exiting in that case too was rejected: a backup whose log disks were copied just after the controllers' would be unusable.
+**Failed attempt.** At first the node also made the controllers truncate the log through its compacted cuts, so that feeds got `snapshot_expired`.
+The independent tester of this fix showed that this lost 4,000 rows which two restored members had and the restored store lacked
+(`newer_log_disk_truncates_restore`). Only an inventory may release the log, so that command was removed.
 
-**Test.** `AbandonedShardsTest.aCopyThatHasCompactedFlushedEntriesEndsTheirRetentionUnlessAPinHoldsThem`.
+Exiting without a pin too was rejected: a backup whose log disks were copied just after the controllers' would be unusable.
 
-**Cost.** Unpinned changes that only a restored member has end early.
+**Test.** `AbandonedShardsTest.aCopyThatHasCompactedFlushedEntriesIsRefusedForAPinAndNeverTruncatesTheLog`.
+
+**Cost.** If no member of a shard was restored, feeds and repairs that need its compacted entries get `unavailable`.

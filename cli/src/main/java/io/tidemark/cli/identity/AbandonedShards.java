@@ -4,7 +4,6 @@ import com.google.common.io.MoreFiles;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Memberships;
-import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.LogShard;
@@ -119,7 +118,7 @@ final class AbandonedShards {
         }
     }
 
-    /** As the leader, this member would replace the entries of restored members with its snapshot. */
+    /** Other compacted entries stay retained, because restored members may have them and the store may lack them. */
     private void checkCompaction(Path directory, LogShard shard)
             throws IOException, ExecutionException, InterruptedException {
         long snapshotIndex = StoredRaftLog.readSnapshotIndex(directory);
@@ -141,11 +140,6 @@ final class AbandonedShards {
                                 + " holds until it is released");
             }
         }
-        // Feeds and repairs would otherwise wait for these entries.
-        controller
-                .submitCommand(
-                        Command.newBuilder().setReportCompactedTs(compactedTs).build())
-                .get();
     }
 
     /** The next cut covers the abandoned entries, whose records are void only after their commit deadlines. */

@@ -56,7 +56,7 @@ class AbandonedShardsTest {
 
         @Override
         public synchronized CompletableFuture<CommandResult> submitCommand(Command command) {
-            truncateLog(command.getReportCompactedTs());
+            commands.add(command);
             return CompletableFuture.completedFuture(CommandResult.getDefaultInstance());
         }
     };
@@ -140,7 +140,7 @@ class AbandonedShardsTest {
     }
 
     @Test
-    void aCopyThatHasCompactedFlushedEntriesEndsTheirRetentionUnlessAPinHoldsThem() throws Exception {
+    void aCopyThatHasCompactedFlushedEntriesIsRefusedForAPinAndNeverTruncatesTheLog() throws Exception {
         Files.createFile(shardDirectory.resolve("snapshot.1_5"));
         setShard(config.getAddress(), 5);
         controller.reportShard(
@@ -160,7 +160,9 @@ class AbandonedShardsTest {
 
         controller.pins.clear();
         checkAbandonedDisk();
-        assertThat(controller.getLogTruncatedTs()).isEqualTo(cutTs);
+        assertThat(controller.commands)
+                .as("the commands sent to the controllers")
+                .isEmpty();
     }
 
     @Test

@@ -314,8 +314,6 @@ public final class ControllerState {
             case REVOKE_BATCHES -> cutLog.revokeBatches(command.getRevokeBatches());
             case CONFIRM_RESTORE -> epochs.confirmRestore(command.getConfirmRestore(), changes);
             case REPORT_ABANDONED_RANGE -> epochs.addAbandonedRange(command.getReportAbandonedRange(), changes);
-            case REPORT_COMPACTED_TS ->
-                cutLog.truncateCuts(Math.min(command.getReportCompactedTs(), manifests.computeMinimumFlushedTs()));
             case BEGIN_ATTEMPT ->
                 result.setAttemptId(
                         ledger.beginAttempt(command.getBeginAttempt().getNodeName()));

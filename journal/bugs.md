@@ -7,28 +7,23 @@ and D numbers are disagreements between documents.
 
 | Bug | Test | Journal |
 |---|---|---|
-| A slow copy of the store during a purge, or on a nearly low disk | `DamageRecordsTest` | [entry](slow-store-copy.md) |
-| A return to a backup with a slow wall clock; no node has evidence | `ClockFailoverTest` | [entry](cursor-and-feed-cross-restore.md) |
+| A copy of the store that takes over an hour; a fix needs a feature | `DamageRecordsTest` | [entry](slow-store-copy.md) |
+| A return to a backup with a slow wall clock, if no node has evidence; no fix is possible | `ClockFailoverTest` | [entry](restore-with-slow-clock.md) |
+| K10, the rest: foreign log disks of 0.3.0 that match by coincidence; no fix is possible | `ShardProvenanceTest` | [entry](k10-foreign-log-disks-confirm-each-other.md) |
 | `import_older_delete_wins`, the rest; no fix is possible | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
-| A repeated import returns removed attributes; a fix needs a feature | `VersionedImportTest` | [entry](import-skipped-row-patches.md) |
-| K13, the rest: bytes that change back within one search | `OpenFileDamageTest` | [entry](k13-open-file-damage.md) |
-| K8, while the disk is low | `LocalObjectStoreTest` | [entry](k8-linked-cache-copy.md) |
-| `restore_across_upgrade_loses_history`, the rest | `HistoryRepairTest` | [entry](restore-across-upgrade-loses-history.md) |
-| K56, the rest: a restore after `accept-loss` | `AcceptedLossTest` | [entry](k56-repair-ends-pinned-snapshot.md) |
+| K13, the rest: bytes that change back within one search without a write to the file | `OpenFileDamageTest` | [entry](k13-open-file-damage.md) |
+| K8, below half of the minimum free space | `LocalObjectStoreTest` | [entry](k8-linked-cache-copy.md) |
 | K35: a lost segment delays erasure | `DamageRecordsTest` | [entry](k35-lost-segment-delays-erasure.md) |
-| K23, the rest: segments of earlier releases | `LostSegmentTest` | [entry](lost-segment-refuses-later-collections.md) |
-| `leader_crash_during_removal_stops_group` | `MembershipChangeTest` | [entry](leader-crash-during-removal-stops-group.md) |
+| K23, the rest: an earlier release's segment that is lost before its rewrite; no fix is possible | `LostSegmentTest` | [entry](lost-segment-refuses-later-collections.md) |
+| K36, the rest: earlier releases' uploads on a server that does not list them; no fix is possible | `S3FaultTest` | [entry](k36-garbage-collection-misses-objects.md) |
+| A versioned document at two size limits cannot be restored | `VersionedImportTest` | [entry](export-of-largest-attribute.md) |
 | K42, the rest: readers wait for a paused shard | `SlowLinkTest` | [entry](k42-paused-shard.md) |
-| K57: other collections' writes end a pinned feed | `ErasuresTest` | [entry](k57-other-writes-end-pinned-feed.md) |
+| K57, the rest: other collections' writes end the pinned feed of a collection with writes | `ErasuresTest` | [entry](k57-other-writes-end-pinned-feed.md) |
 | K46: a new cluster lacks its later capacity | `NewClusterTest` | [entry](r2-new-cluster.md) |
 | K48: latency in overload; the test covers writes, and a fix was reverted | `WriteCreditsTest` | [entry](k48-commit-latency-in-overload.md) |
 | K39, R3: a drain takes the readers' cores | `AvailabilityTest` | [entry](k39-drain-takes-cores.md) |
 | K51: an import delays other searches | `SearchBesideImportTest` | [entry](k51-import-delays-searches.md) |
-| K53: unequal zones | `ChainedPlacementTest` | [entry](k53-nested-runs.md) |
-| K50, the rest: very large responses | `MemoryBudgetTest` | [entry](k50-shared-response-memory.md) |
-| A burst of large gets delays other collections | `FetchBurstTest` | [entry](fetch-burst-delays-other-collections.md) |
-| Highlights of the largest page | `HitAnnotatorTest` | [entry](large-tickets-fail-highlight.md) |
-| A write's timeout that is shorter than its parsing | `WriteTimeoutTest` | [entry](large-write-answered-after-timeout.md) |
+| K50, the rest: very large responses in a heap below 1 GiB | `MemoryBudgetTest` | [entry](k50-shared-response-memory.md) |
 
 ## Open, without a test
 
@@ -37,8 +32,6 @@ and D numbers are disagreements between documents.
 | K40: refusals in `pinned-cursors` | Reproduced in [one of three runs](cost-of-0.5.0.md#pinned-cursors) on 16 cores |
 | K41's latency, K69, K71: refusals and latency in large runs | Not investigated |
 | K66, K67, K70: refusals near saturation | May share the cause of K47; not measured again |
-| K10, the rest: foreign log disks of 0.3.0 that match by coincidence | No node has evidence; [entry](k10-foreign-log-disks-confirm-each-other.md) |
-| K36, the rest: earlier releases' uploads on a server that does not list them | No client can find them; [entry](k36-garbage-collection-misses-objects.md) |
 
 ## Not reproduced
 
@@ -46,6 +39,7 @@ and D numbers are disagreements between documents.
 |---|---|
 | K44, K45, K54, K64, K68 | [Kills, pauses, a drain and rolling restarts](k44-requests-fail-below-capacity.md) on 4 cores, but not near capacity. `AvailabilityTest` accepts no failure. |
 | K63, K65 | [Four trials each](k63-k65-not-reproduced.md), at a lower load |
+| A new node's RPC port stopped answering | [44 replacements under faults](leader-crash-during-removal-stops-group.md) |
 | With a lost segment, `cluster up` writes no `cluster.json` | `RepairModelTest` starts such a cluster |
 
 ## Fixed: bugs with a script
@@ -160,10 +154,13 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 
 | Bug | Tests |
 |---|---|
+| [accepted_loss_applies_rejected_upsert](accepted-loss-applies-rejected-upsert.md) | `AcceptedLossTest` |
 | [accepted_loss_drops_unlisted_patches](accepted-loss-drops-unlisted-patches.md) | `AcceptedLossTest` |
 | [accepted_loss_revives_versioned_deletes](accepted-loss-revives-versioned-deletes.md) | `AcceptedLossTest` |
 | [backlog_never_frees_full_disk](backlog-never-frees-full-disk.md) | `LogRetentionTest` |
 | [batch_bodies_bypass_collection_share](batch-bodies-bypass-collection-share.md) | `StalledClientTest` |
+| [batch_holds_finished_permits](batch-holds-finished-permits.md) | `StalledClientTest` |
+| [batch_uploads_share_one_quota](batch-uploads-share-one-quota.md) | `StalledClientTest` |
 | [batched_small_responses_exhaust_broker](batched-small-responses-exhaust-broker.md) | `StalledClientTest` |
 | [broker_cut_off_from_shard_leaders](broker-cut-off-from-shard-leaders.md) | `SlowLinkTest` |
 | [chunked_searches_refuse_other_collections](chunked-searches-refuse-other-collections.md) | `StalledClientTest` |
@@ -173,10 +170,14 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [connection_close_ignored](connection-close-ignored.md) | `RequestFramingTest` |
 | [console_age_freezes](console-age-freezes.md) | `states.test.js` |
 | [console_reload_changes_collection](console-reload-changes-collection.md) | `states.test.js` |
+| [console_slider_skipped_timestamps](console-slider-skipped-timestamps.md) | `states.test.js` |
 | [cursor_and_feed_cross_restore](cursor-and-feed-cross-restore.md) | `ReturnToBackupTest` |
+| [export_of_largest_attribute](export-of-largest-attribute.md) | `InterruptedImportTest`, `VersionedImportTest` |
 | [facet_responses_exhaust_broker](facet-responses-exhaust-broker.md) | `StalledClientTest` |
 | [failed_vote_stops_candidate](failed-vote-stops-candidate.md) | `FullDiskRecoveryTest` |
 | [feed_polls_close_uploads](feed-polls-close-uploads.md) | `FeedPageBudgetTest` |
+| [fetch_burst_delays_other_collections](fetch-burst-delays-other-collections.md) | `FetchBurstTest`, `InboundStreamTest` |
+| [full_disk_empties_raft_meta](full-disk-empties-raft-meta.md) | `TermFileTest` |
 | [full_log_node_never_rejoins](full-log-node-never-rejoins.md) | `FullDiskRecoveryTest` |
 | [full_stop_ends_log_hold](full-stop-ends-log-hold.md) | `LogRetentionTest` |
 | [hung_indexer_disk_keeps_partitions](hung-indexer-disk-keeps-partitions.md) | `FlushMonitorTest` |
@@ -186,45 +187,76 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [import_extra_empty_cell](import-extra-empty-cell.md) | `InputFormatsTest` |
 | [import_false_refusals](import-false-refusals.md) | `InputFormatsTest` |
 | [import_list_unescapes_text](import-list-unescapes-text.md) | `InputFormatsTest` |
+| [import_markdown_rule_row](import-markdown-rule-row.md) | `InputFormatsTest` |
 | [import_misread_cells](import-misread-cells.md) | `EscapeCheckTest` |
 | [import_mysql_output](import-mysql-output.md) | `InputFormatsTest` |
 | [import_older_delete_wins](import-older-delete-wins.md) | `VersionedImportTest` |
+| [import_psql_continuation](import-psql-continuation.md) | `InputFormatsTest` |
+| [import_r_vectors](import-r-vectors.md) | `InputFormatsTest` |
 | [import_refuses_valid_rows](import-refuses-valid-rows.md) | `InputFormatsTest` |
 | [import_renamed_second_header](import-renamed-second-header.md) | `InputFormatsTest` |
 | [import_repeated_header_rule](import-header-rule.md) | `InputFormatsTest` |
 | [invalid_key_line_stops_restart](invalid-key-line-stops-restart.md) | `AuthenticatorTest` |
 | [java_batch_waits_for_large_response](java-batch-waits-for-large-response.md) | `BatchTest`, `RequestBatcherTest` |
+| [large_write_answered_after_timeout](large-write-answered-after-timeout.md) | `WriteTimeoutTest` |
+| [leader_crash_during_removal_stops_group](leader-crash-during-removal-stops-group.md) | `MembershipChangeTest` |
+| [log_metadata_exhausts_controllers](log-metadata-exhausts-controllers.md) | `ControllerMemberTest`, `ControllerMemoryTest` |
 | [lost_legacy_segment_stops_all_flushes](lost-legacy-segment-stops-all-flushes.md) | `AcceptedLossTest` |
 | [lost_member_counts_in_four](lost-member-counts-in-four.md) | `MembershipChangeTest` |
 | [lost_member_elects_stale_leader](lost-member-elects-stale-leader.md) | `MembershipChangeTest` |
+| [lost_segment_blocks_unrelated_repair](lost-segment-blocks-unrelated-repair.md) | `AcceptedLossTest` |
 | [lost_segment_refuses_later_collections](lost-segment-refuses-later-collections.md) | `LostSegmentTest` |
+| [many_shards_delay_log_failover](many-shards-delay-log-failover.md) | `MemberHealthTest` |
 | [new_reader_accepts_stale_copy](new-reader-accepts-stale-copy.md) | `StoreOwnershipTest` |
+| [newer_log_disk_lacks_retained_changes](newer-log-disk-lacks-retained-changes.md) | `AbandonedShardsTest` |
+| [newer_log_disk_truncates_restore](newer-log-disk-lacks-retained-changes.md) | `AbandonedShardsTest` |
+| [old_location_takes_store_back](old-location-takes-store-back.md) | `StoreOwnershipTest` |
 | [phrase_cursor_across_upgrade](phrase-cursor-across-upgrade.md) | `CursorCodecTest` |
+| [prefetched_pages_exhaust_consumer](prefetched-pages-exhaust-consumer.md) | `PrefetchTest` |
 | [purge_leaves_reader_upload](purge-leaves-reader-upload.md) | `GarbageCollectorTest` |
+| [purge_leaves_upload_of_replaced_segment](purge-leaves-upload-of-replaced-segment.md) | `GarbageCollectorTest` |
 | [purge_skips_unused_raft_files](purge-skips-unused-raft-files.md) | `OperatorCommandsTest` |
 | [quoted_han_word_reads_all_text](quoted-han-word-reads-all-text.md) | `ConditionalSearchTest` |
 | [quoted_name_with_apostrophe](quoted-name-with-apostrophe.md) | `PhraseTermsTest` |
+| [reader_restart_blocks_erasure](reader-restart-blocks-erasure.md) | `ReaderErasureTest` |
+| [received_results_exhaust_broker](received-results-exhaust-broker.md) | `MergerBacklogTest`, `LargeFetchTest` |
 | [recover_after_accepted_loss](recover-after-accepted-loss.md) | `RecoveryPointTest` |
+| [recover_stops_at_largest_patch](export-of-largest-attribute.md) | `InterruptedImportTest` |
+| [repeated_import_overwritten](repeated-import-overwritten.md) | `FencedWriterTest`, `InterruptedImportTest` |
+| [repeated_restore_returns_attributes](import-skipped-row-patches.md) | `VersionedImportTest` |
+| [response_encoding_blocks_broker](response-encoding-blocks-broker.md) | `ClientConnectionTest` |
 | [restarted_indexer_deletes_last_copy](restarted-indexer-deletes-last-copy.md) | `StoreRepairTest` |
 | [restore_across_upgrade_loses_history](restore-across-upgrade-loses-history.md) | `HistoryRepairTest` |
 | [restore_after_accepted_loss](restore-after-accepted-loss.md) | `AcceptedLossTest` |
 | [restore_at_new_location_never_ends](restore-at-new-location-never-ends.md) | `UnusableCacheTest` |
+| [restore_with_slow_clock](restore-with-slow-clock.md) | `RollbackGuardTest` |
 | [restore_with_truncated_objects](restore-with-truncated-objects.md) | `StoreInventoryTest` |
 | [return_to_0_3_backup_never_confirmed](restore-without-marker-not-confirmed.md) | `RollbackGuardTest` |
 | [rolling_upgrade_cjk_phrases](rolling-upgrade-cjk-phrases.md) | `RpcNamespaceTest` |
+| [search_command_null_bound](search-command-null-bound.md) | `CommandOutcomeTest` |
+| [second_acceptance_ignores_choice](second-acceptance-ignores-choice.md) | `DamageRecordsTest` |
 | [second_loss_ends_other_collections_pins](second-loss-ends-other-collections-pins.md) | `AcceptedLossTest` |
 | [selected_attributes_block_broker](selected-attributes-block-broker.md) | `FieldSelectionAllocationTest` |
 | [shard_added_again_after_restore](shard-added-again-after-restore.md) | `AbandonedShardsTest` |
+| [shard_reports_grow_without_cuts](shard-reports-grow-without-cuts.md) | `ShardStateTest` |
 | [slow_broker_link_repeats_write](slow-broker-link-repeats-write.md) | `SlowLinkTest` |
 | [slow_download_disconnected](slow-download-disconnected.md) | `StalledClientTest` |
+| [slow_leader_link_keeps_readers_stale](slow-leader-link-keeps-readers-stale.md) | `MemberHealthTest`, `ControllerClusterTest` |
 | [slow_link_never_ends_replacement](slow-link-never-ends-replacement.md) | `SlowFollowerTest` |
 | [slow_scans_exhaust_broker](slow-scans-exhaust-broker.md) | `StalledClientTest` |
+| [spare_without_store_delays_replacement](spare-without-store-delays-replacement.md) | `StalledReplicaTest` |
+| [stale_copy_at_another_endpoint](stale-copy-at-another-endpoint.md) | `StoreOwnershipTest` |
+| [stalled_deletes_stop_catalog_backups](stalled-deletes-stop-catalog-backups.md) | `GarbageCollectorTest` |
+| [stalled_requests_to_controller_not_relayed](stalled-requests-to-controller-not-relayed.md) | `ControllerClusterTest` |
 | [stop_not_announced_to_slow_calls](stop-not-announced-to-slow-calls.md) | `BrokerShutdownTest` |
 | [stopped_reader_deletes_last_copy](stopped-reader-deletes-last-copy.md) | `LostSegmentTest` |
 | [store_outage_blocks_other_roles](store-outage-blocks-other-roles.md) | `OperatorCommandsTest` |
+| [striped_permits_refuse_other_collection](striped-permits-refuse-other-collection.md) | `LargeRequestParserTest` |
+| [temporary_file_read_as_upload_id](temporary-file-read-as-upload-id.md) | `S3ObjectStoreTest` |
 | [truncated_open_file_returns_500](truncated-open-file-returns-500.md) | `DamagedMappingTest` |
 | [two_stalled_indexers_block_third](two-stalled-indexers-block-third.md) | `PlacementPlannerTest` |
 | [unlinked_file_never_scrubbed](unlinked-file-never-scrubbed.md) | `DamagedMappingTest` |
+| [unreadable_object_aborts_inventory](unreadable-object-aborts-inventory.md) | `StoreInventoryTest` |
 | [wait_healthy_ignores_low_log_disk](wait-healthy-ignores-low-log-disk.md) | `ClusterHealthTest` |
 | [waiting_filters_refuse_other_collections](waiting-filters-refuse-other-collections.md) | `StalledClientTest` |
 
@@ -252,6 +284,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | K42, for writes | [entry](k42-paused-shard.md) |
 | K43; the recorded extreme was not reproduced | [entry](k43-reader-rejoin.md) |
 | K49 | [entry](k49-concurrent-large-writes.md) |
+| K53 | [entry](k53-nested-runs.md) |
 | K55; the recorded extreme was not reproduced | [entry](k55-late-min-ts-refusal.md) |
 | K58, on Linux | [entry](k58-write-as-port-closes.md) |
 | K62; its cause is inferred | [entry](k62-warm-up-floods-a-busy-cluster.md) |
@@ -297,6 +330,9 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | Two `min_ts_not_reached` after faults had ended | They waited for their own collection's 2 MB write. |
 | `04-MAR-65` is in 2065; absolute-form URLs are refused; a future `after_ts` is echoed | The first is documented, the second is not offered, and the third skips no change. |
 | `recover` does not fall back to an older catalog | It names the damage and exits with 1. |
+| Highlights of the largest page exceed the default timeout | The refusal is timely, and a longer timeout succeeds; [entry](large-tickets-fail-highlight.md). |
+| An unreadable object holds the log | The log may be its only repair source; [entry](unreadable-object-aborts-inventory.md). |
+| `silent_lost_member_delays_rejoin` | One member is lost, and a second restarts; [entry](lost-member-completes-majority.md). |
 | K72 | A missing check. Histories under faults were checked on one machine only. |
 
 ## Leads
@@ -331,17 +367,13 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 
 New leads, not followed up:
 
-- A copy of the store under the store's own name, such as on another S3 endpoint, counts as the store.
-- A leader counts a lost member that has come back until it learns of the mark.
-- A return to a backup of 0.3.0 without any segment is not confirmed by itself.
-- A log node's newer disk may have compacted changes that a restored pin or `log_retention` holds.
-- `gc_horizon_ts` may lie within a skip of the timestamps, which is refused.
-- A slow copy of the store may have no catalog backup, which `recover` needs.
-- In one run of `returned_member_completes_no_majority`, the new node's RPC port stopped answering.
-- `accept-loss` reloads all replicas at once.
-- Fetch responses in transit and a merger's partial results are bounded only by admission control. A merge's native memory grows with its rows.
-- A spare reader that cannot download holds up a replacement for 30 times `replica_timeout`.
-- A log node that is cut off from all controllers builds ever larger shard reports.
+- A merge's native memory grows with its rows.
+- A member can report a term that it failed to store, and restart with a lower one. A peer's guard may then refuse the leader until an election.
+- A reader that named the bucket by another endpoint once exited as a stale copy while repairable objects were missing.
+- A `min_ts` search once got `snapshot_expired` while a loss was being applied.
+- An indexer that lacks the mount of a moved store may take the old location back.
+- The controllers' list of retired objects grows while the store refuses deletes.
+- Two live nodes with one name, and `exclude-member` with a second fault, have not been tried.
 
 ## Documents
 

@@ -67,6 +67,7 @@ public final class BrokerMain {
     private static ControllerClient createController(SimulatedView view, EventLoop cuts) {
         return Reflection.newProxy(ControllerClient.class, (_, method, arguments) -> switch (method.getName()) {
             case "getView" -> view;
+            case "addReportContributor" -> null;
             case "awaitFreshCut", "requestFreshCut" -> CompletableFuture.completedFuture(SimulatedView.readLatestTs());
             case "addCutListener" -> {
                 cuts.repeatTask(

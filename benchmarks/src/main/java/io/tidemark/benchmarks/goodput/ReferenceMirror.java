@@ -52,6 +52,10 @@ public final class ReferenceMirror implements ReplayListener {
     /** For each collection with writes of unknown outcome, their highest commit_deadline_ts. */
     private final Map<String, Long> commitDeadlines = new ConcurrentHashMap<>();
 
+    /** The writes that {@link #copyChanges} has read, and for each collection the timestamp through which it has read. */
+    private final Queue<CommittedWrite> feedWrites = new ConcurrentLinkedQueue<>();
+
+    private final Map<String, Long> feedTimestamps = new ConcurrentHashMap<>();
     /** The reference holds every write up to this timestamp. */
     private long completeTs;
 
@@ -134,7 +138,12 @@ public final class ReferenceMirror implements ReplayListener {
                                 .mapToLong(Long::longValue))
                 .max()
                 .orElseThrow();
-        commitDeadlines.keySet().forEach(collection -> readUnacknowledgedWrites(collection, endTs, acknowledged));
+        commitDeadlines.keySet().forEach(collection -> copyChanges(collection, endTs));
+        feedWrites.stream()
+                .filter(write -> !acknowledged.contains(write.commitTs()))
+                .forEach(unappliedWrites::add);
+        feedWrites.clear();
+        feedTimestamps.clear();
         commitDeadlines.clear();
         completeTs = endTs;
     }
@@ -171,24 +180,24 @@ public final class ReferenceMirror implements ReplayListener {
         }
     }
 
-    private void readUnacknowledgedWrites(String collection, long endTs, Set<Long> acknowledged) {
+    /** Reads the change feed through {@code endTs}. A run that outlasts {@code log_retention} calls it periodically, on one thread. */
+    public void copyChanges(String collection, long endTs) {
         long deadlineNanos = System.nanoTime() + FEED_TIMEOUT.toNanos();
-        for (long afterTs = completeTs; afterTs < endTs; ) {
+        for (long afterTs = feedTimestamps.getOrDefault(collection, completeTs); afterTs < endTs; ) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException(
                         "the change feed of " + collection + " stopped at " + afterTs + ", before " + endTs);
             }
             ChangesResponse page = getClient().getChanges(collection, afterTs, PAGE_SIZE);
             for (ChangesResponse.Change change : page.changes()) {
-                if (!acknowledged.contains(change.commitTs())) {
-                    unappliedWrites.add(new CommittedWrite(
-                            collection, change.commitTs(), new WriteRequest(change.upserts(), change.deletes())));
-                }
+                feedWrites.add(new CommittedWrite(
+                        collection, change.commitTs(), new WriteRequest(change.upserts(), change.deletes())));
             }
             if (page.changes().isEmpty() && page.throughTs() < endTs) {
                 Replayer.waitUntil(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(100));
             }
             afterTs = page.throughTs();
+            feedTimestamps.put(collection, afterTs);
         }
     }
 }

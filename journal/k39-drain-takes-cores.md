@@ -1,11 +1,20 @@
-# Flushes take the cores from searches (open: K39, R3, R4)
+# Flushes took the cores from searches (K39, R3)
 
 - **Found by** the developers and the independent review of 0.4.0, in `delta-backlog`.
 - **Symptom.** The drain of 30 million rows refused 5% of the queries.
-- **Cause.** An indexer's `BackgroundBudget` counts all time as spare, also where readers share its cores.
-- **Fix.** None. Give the indexer cores of its own.
-- **Test.** `AvailabilityTest.aFlushOfABacklogLeavesASharedCoreToSearches`, an expected failure. The indexer took 51% of the CPU time
-  on a core that it shared with two loaded readers; the test allows 25%.
+- **Cause.** An indexer's `BackgroundBudget` counted all time as spare, also where readers share its cores.
+- **Fix.** `DeferrableWorkShare` reads the idle time of the indexer's CPUs from Linux. While clients search, large merges and the tasks of a backlog or an import
+  leave a fifth of that time idle, and get at least 4% of it. An erasure, a low disk, or a lag that has grown by 10 minutes lifts the limit.
+- **Test.** `AvailabilityTest.aFlushOfABacklogLeavesASharedCoreToSearches` allows the indexer 25% of a shared core. It took 51%, and now takes 18%. Also `DeferrableWorkShareTest`.
+- **Cost.** The flush of 10 million rows under load took 179 s instead of 89 s, in one run each.
 
-In the same review, a reader's live heap rose from 83 to 1,078 MiB during the load (R4). The cause is unknown. The scenario's `fixed_heap` gate
-compared only the first and the last sample, and now checks all. It has not been run since, and no test in the build shows this growth.
+| Attempt | The indexer's share in the test |
+|---|--:|
+| The CPU time that other processes do not use. Saturated processes use only what the indexer leaves. | 46%; 38% |
+| A limit that falls until the reserve is idle, at least a sixteenth | 32% |
+| Also for small flushes of large requests, at least 4%. A debt of over 500 ms was forgiven. | 25%; 26% |
+
+The indexer's JIT compiler and garbage collector are not limited.
+
+**`delta-backlog` still fails,** and [its runs](scenario-runs-of-0.5.0.md) do not show that the fix reduces its refusals: both builds also refused after the drain,
+with over 14 of 16 cores busy.

@@ -14,3 +14,10 @@ Another attempt must probe a higher limit, apply to each collection, and be test
 own misses come with saturated cores, which such a limit would hardly change.
 
 **Test.** `WriteCreditsTest.overloadOfTheLogIsRefusedAtFullThroughputAndLowLatency` is expected to fail.
+
+## The latency of answers
+
+A reader that shares its cores waits in the operating system's queue, and reports that as service time. An attempt reported a vector batch's time off the CPU as
+queueing delay. In [one pair of runs](scenario-runs-of-0.5.0.md), the p99 of answers was 200 ms instead of 241, but 15% fewer queries were answered.
+On 4 cores, two alternating trials of a stricter variant gave 100 and 104 ms instead of 139 and 130, with 9% fewer answers. It was not kept: the gate still fails, and it refuses
+queries that the cluster had the capacity for.

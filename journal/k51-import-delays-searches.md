@@ -16,3 +16,17 @@ where nodes share a machine. [Earlier runs](write-credits.md) attributed the tai
 The smaller share slows every import beside a reader by about 30% and still misses the limit, so it was not kept.
 
 **Test.** `SearchBesideImportTest`, an intermittent expected failure.
+
+## A second attempt
+
+In the test's first minute, the nodes' JIT compilers take about 1.5 to 2 of the 4 cores, so it mostly shows [K46](r2-new-cluster.md). The indexer now
+[yields to searches](k39-drain-takes-cores.md), which did not end the misses. Readers then lowered the import's share in proportion to the machine's idle time.
+
+| Trials of 5 s | A quarter of the time | By idle time |
+|---|---|---|
+| 4 cores of a busy machine: p99 over 150 ms | 7 of 12 | 2 of 12 |
+| Their imported documents/s | 5,500 to 10,500 | 3,800 to 6,700 |
+| 6 cores of an idle machine: p99, ms | 57; 78; 58 | 62; 112; 59 |
+| Their imported documents/s | 19,000 to 23,900 | 14,900 to 16,900 |
+
+It was not kept: it still misses the limit, and it slows imports that delay nobody.

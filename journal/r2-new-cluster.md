@@ -27,3 +27,6 @@
 **Open.** K46 was measured with 1M documents at half of the goodput, where the JIT compilers need cores that the requests also need. That was
 not run again, and this fix does not remove that work: `NewClusterTest.aNewClusterHasHalfOfItsLaterCapacity`, an expected failure, gets `overloaded` on 4 cores
 at up to 300 searches/s from the first second. With 100,000 documents, a load that rose from 60 to 300 requests/s over 40 to 50 s failed nothing in three runs.
+
+In a later run of that test on 4 cores, the JIT compilers took 1.7 to 2.2 cores during the load, and the search threads about 0.3. That run and one on 6 cores failed no request.
+No further fix was attempted.

@@ -11,3 +11,7 @@ class histograms showed 238 queued tasks and 57 heads, and the live heap had rea
 **Fix.** A list releases its segments at once. Only the last reference to a segment queues a task, which holds just its arena. The queue takes 1,024 tasks, after which the caller unmaps.
 
 **Test.** `PartitionIndexTest.stalledUnmapExecutorRetainsNoSealedHead`. **Cost.** With a full queue, a query or the log's thread waits for an unmap.
+
+**Open.** `delta-backlog` still fails `fixed_heap`, which allows 64 MiB of growth. The largest live heap went from 58 to at most 144 MiB, and from 54 to 127 MiB, over 10 million
+rows; and from 44 to 137 MiB over 5 million. Two thirds of it were byte arrays. The peak did not follow the row count, and the heads of 8 partitions may take 192 MiB,
+so they are the suspect. That is not confirmed, and no test in the build shows it.

@@ -38,6 +38,8 @@ exceed 14 minutes.
 `pinned-cursors` expects the disk use to fall by a fifth within 100 s of the last write, which is inside the hold. In one run on 3 overloaded cores, it fell
 only from 4.4 to 4.2 kB a document, so `disk_falls_back` failed. That run also failed its latency, recall and paging gates. In another developer's
 single runs, the gate failed with this fix and passed before it. The gate and the promised restore conflict, and the restore was given priority.
+The scenario now sets `log_retention=2m`, which has no hold, and follows the change feed meanwhile to settle the writes of killed brokers. Its gate and timing are
+unchanged. In one run on 5 cores, the disk use fell from 4.0 to 2.5 kB a document.
 
 ## Open: a copy of over an hour
 

@@ -9,6 +9,8 @@ That share is separate from the collection's own, so a batch with several collec
 
 **Test.** `StalledClientTest.batchUploadsLeaveMemoryForAnotherCollectionsBatch`.
 
-**Limit.** The broker cannot know the later requests of a batch before it has read them. A batch that mixes collections therefore waits with the uploads of its first one.
+**Open.** The broker cannot know the later requests of a batch before it has read them. A batch that mixes collections therefore waits with the uploads of its first one.
+`BatchUploadTest.uploadsLeaveMemoryForTheLaterCollectionOfABatch` is expected to fail: the whole batch gets `overloaded`, and the same requests in the other order do not.
+A fix would reserve memory for each request as it arrives, and was not tried.
 
 **Cost.** A batch gets `100 Continue` before its memory is reserved.

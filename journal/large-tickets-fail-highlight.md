@@ -14,3 +14,6 @@ and the page succeeds with a higher one. But the deadline was checked only betwe
 on one text of 1 MiB of U+FDFA. It is now also checked every 1,024 tokens. That search ends after 0.4 to 0.5 s, because the steps before a text's
 first token cannot be interrupted; on 1 MiB of Han text it is refused after about 0.12 s. `HighlighterTest.analysisOfOneTextEndsAtTheDeadline` and
 `HitAnnotatorTest.largestPageIsHighlightedOrRefusedAtItsTimeout` test it.
+
+**Open.** The normalization before the first token still ignores the deadline. `HighlighterTest.normalizationOfOneTextEndsAtTheDeadline` is expected to fail:
+with a `timeout_ms` of 5, that text took 0.6 s of CPU time. No fix was tried.

@@ -12,7 +12,10 @@ That left the merges of 0.4.0 without an ordinary output, such as those of histo
 takes a catalog backup of the restored copy. Its segments and the log after it have every ended row, and those that no intact segment has replace all damaged history
 segments in one edit. Garbage collection keeps earlier backups and their segments while a history segment is `repairing`.
 
-**Cost.** That repair reads the whole partition. It needs the copy's `catalog-*`, and is not tried in a partition with an accepted loss.
+**Cost.** That repair reads the whole partition. It needs the copy's `catalog-*`.
+
+**Open.** It is not tried in a partition with an accepted loss, because the rows that the loss removed would count as missing history. The history segment is
+then listed as lost, even if the loss was in another collection. `AcceptedLossTest.completesACopyFromBeforeAnUpgradeInAPartitionWithALoss` is expected to fail.
 
 **Test.** `HistoryRepairTest.completesACopyFromBeforeAnUpgrade`, `completesACopyFromBeforeAnUpgradeAfterAMergeThatLeftOnlyHistory` and
 `completesACopyAfterAMergeOfHistorySegments`.

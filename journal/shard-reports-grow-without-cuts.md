@@ -7,6 +7,9 @@ the controllers, its followers kept the writes going, so its work grew with the 
 
 **Fix.** A report covers at most the first 1,024 of those entries. It is then the report that a lagging follower would send, and the next one follows its cut.
 
-**Cost.** A backlog takes one cut for each 1,024 entries. The node's heap still grows with the entries that it cannot compact meanwhile.
+**Cost.** A backlog takes one cut for each 1,024 entries.
+
+**Open.** The node's heap still grows by one summary for each entry, because only the controllers tell it what it may compact.
+`ShardStateTest.heapDoesNotGrowWhileNoCutArrives` counts the summaries, and is expected to fail. No fix was tried.
 
 **Test.** `ShardStateTest.reportDoesNotGrowWhileNoCutArrives`.

@@ -19,6 +19,7 @@ import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentWriter;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -496,6 +497,73 @@ class AcceptedLossTest extends RepairFixture {
         long id = FakeCluster.COLLECTION_ID;
         assertThat(AcceptedLosses.isSnapshotLost(manifest, id, snapshotTs)).isTrue();
         assertThat(AcceptedLosses.isSnapshotLost(manifest, id + 1, snapshotTs)).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "restore_across_upgrade_loses_history", message = "history that the restore has lost")
+    void completesACopyFromBeforeAnUpgradeInAPartitionWithALoss() throws Exception {
+        controller.isLegacy = true;
+        commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert));
+        flushLog();
+        acceptLossInOtherCollection();
+        Map<Path, byte[]> copy = copyStoreWithCatalog();
+        commitOperations(IntStream.range(0, 1100)
+                .mapToObj(document -> createOperation(document).setIsDelete(true)));
+        flushLog();
+        controller.isLegacy = false;
+
+        repairRestoredCopy(copy);
+
+        assertThat(listLostSegments()).as("history that the restore has lost").isEmpty();
+    }
+
+    /** The merged history segment spans the loss, and the copy lacks the text of its one input from before the loss. */
+    @Test
+    @ExpectedFailure(bug = "operator/k56_repair_ends_pinned_snapshot", message = "ended without an acceptance")
+    void repairEndsNoSnapshotWhoseEndedRowsHaveNoSource() throws Exception {
+        long snapshotTs = commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert));
+        commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert));
+        flushLog();
+        SegmentInfo history = controller.getManifest(0).getSegmentsList().getLast();
+        acceptLossInOtherCollection();
+        startIndexer();
+        // One ordinary segment, and the most history segments that are not merged.
+        while (controller.getManifest(0).getSegmentsCount() < 1 + 32) {
+            commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert));
+            waitUntilMerged();
+        }
+        stopIndexer();
+        Map<Path, byte[]> copy = copyStore();
+        copy.remove(getObject(history, "text"));
+        commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert));
+        flushLog();
+        long id = FakeCluster.COLLECTION_ID;
+        assertThat(controller.getManifest(0).getSegmentsList()).doesNotContain(history);
+        assertThat(AcceptedLosses.isSnapshotLost(controller.getManifest(0), id, snapshotTs))
+                .isFalse();
+
+        repairRestoredCopy(copy);
+
+        assertThat(AcceptedLosses.isSnapshotLost(controller.getManifest(0), id, snapshotTs))
+                .as("whether the snapshot ended without an acceptance")
+                .isFalse();
+    }
+
+    private void acceptLossInOtherCollection() throws Exception {
+        commitToOtherCollection();
+        flushLog();
+        SegmentInfo lost = listSegments().getLast();
+        loseObject(lost, "rows");
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+        stopIndexer();
+    }
+
+    private void repairRestoredCopy(Map<Path, byte[]> copy) throws IOException {
+        wipeIndexer();
+        restoreStore(copy);
+        startIndexer();
+        AWAIT.until(() -> isStoreValid() || !listLostSegments().isEmpty());
     }
 
     /** Decreasing values of {@code fillerCount} keep the segments from being merged. */

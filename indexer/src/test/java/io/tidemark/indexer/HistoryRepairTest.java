@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.indexer.fake.FakeCluster;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -124,17 +122,6 @@ class HistoryRepairTest extends RepairFixture {
         controller.isLegacy = false;
 
         verifyRestore(copy);
-    }
-
-    /** The indexer may have stopped before it wrote the backup of its last flush. */
-    private Map<Path, byte[]> copyStoreWithCatalog() throws IOException {
-        new CatalogBackupWriter(controller, cluster.store, directory, Duration.ZERO).updateBackup();
-        Map<Path, byte[]> copy = copyStore();
-        Path catalog = directory
-                .resolve("store")
-                .resolve(CatalogBackups.listKeys(cluster.store).getLast());
-        copy.put(catalog, Files.readAllBytes(catalog));
-        return copy;
     }
 
     @Test

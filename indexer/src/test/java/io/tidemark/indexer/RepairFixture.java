@@ -19,6 +19,7 @@ import io.tidemark.indexer.fake.FakeCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -136,6 +137,17 @@ abstract class RepairFixture {
             Path file = directory.resolve("store").resolve(key);
             copy.put(file, Files.readAllBytes(file));
         }
+        return copy;
+    }
+
+    /** The indexer may have stopped before it wrote the backup of its last flush. */
+    Map<Path, byte[]> copyStoreWithCatalog() throws IOException {
+        new CatalogBackupWriter(controller, cluster.store, directory, Duration.ZERO).updateBackup();
+        Map<Path, byte[]> copy = copyStore();
+        Path catalog = directory
+                .resolve("store")
+                .resolve(CatalogBackups.listKeys(cluster.store).getLast());
+        copy.put(catalog, Files.readAllBytes(catalog));
         return copy;
     }
 

@@ -9,6 +9,7 @@ import io.tidemark.log.ShardState.Checkpoint;
 import io.tidemark.log.proto.AppendReply;
 import io.tidemark.log.proto.Batch;
 import io.tidemark.log.proto.BatchId;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -73,6 +74,24 @@ class ShardStateTest {
                         report.getAfterIndex(), report.getLastIndex(), report.getLastTerm(), report.getNextSequence()))
                 .containsExactly(1L, 4L, 2L, 2L);
         assertThat(state.buildReport(7, 4)).isNull();
+    }
+
+    /** The member applies one entry a second for a day. Only a cut would tell it which of them it may compact. */
+    @Test
+    @ExpectedFailure(bug = "log/heap_grows_without_cuts", message = "the entry summaries on the heap")
+    void heapDoesNotGrowWhileNoCutArrives() {
+        ShardState state = new ShardState();
+        List<Integer> summaryCounts = new ArrayList<>();
+        for (int index = 1; index <= 86_400; index++) {
+            state.applyBatch(1, index, buildBatch(index, index * 1_000_000L, 0));
+            if (index % 43_200 == 0) {
+                summaryCounts.add(state.listEntries(-1, Integer.MAX_VALUE).size());
+            }
+        }
+
+        assertThat(summaryCounts.getLast())
+                .as("the entry summaries on the heap")
+                .isLessThanOrEqualTo(summaryCounts.getFirst());
     }
 
     @Test

@@ -16,7 +16,11 @@ class TimeoutScannerTest {
             7     | {"query":"timeout_ms","limit":1,"cursor":"\\n","timeout_ms":7}
             5000  | {"patches":[{"id":"a","attributes":{"timeout_ms":1,"\\n":2}}]}
             5000  | {"timeout_ms":null}
-            30000 | {"timeout\\u005fms":9000}
+            9000  | {"timeout\\u005fms":9000}
+            7     | {"\\u0074imeout\\u005Fm\\u0073":7}
+            7     | {"delete\\u0073":["a"],"timeout_ms":7}
+            5000  | {"delete\\u0073":["a"]}
+            5000  | {"timeout\\u015fms":1,"timeout\\\\u005fms":2,"timeout_m\\u007":3,"timeout_ms\\u0073":4,"timeout\\u00éms":5}
             30000 | {"timeout_ms":-1}
             30000 | {"timeout_ms":99999999999999999999}
             """)

@@ -2,13 +2,18 @@ package io.tidemark.broker.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.TextConditions.Match;
 import io.tidemark.query.Deadline;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.text.Analyzer;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -113,6 +118,27 @@ class HighlighterTest {
                 .hasMessageContaining("did not finish");
         assertThatThrownBy(() -> new KeywordExplainer(query, statistics).explainScore(text, createDeadline(0)))
                 .hasMessageContaining("did not finish");
+    }
+
+    /** Measures CPU time, which the machine's other load cannot shorten. */
+    @Test
+    @ExpectedFailure(bug = "search/large_tickets_fail_highlight", message = "the CPU time with a timeout_ms of 5")
+    void normalizationOfOneTextEndsAtTheDeadline() {
+        ParsedQuery query = ParsedQuery.deferParsing(ByteString.copyFromUtf8("refund"), QuerySyntax.PLAIN)
+                .applyAnalyzer(AnalyzerKind.MULTILINGUAL);
+        Highlighter highlighter = new Highlighter(query, Statistics.getDefaultInstance(), new HighlightOptions(3, 160));
+        // Loads the Unicode tables before the measurement.
+        assertThat(highlighter.listSnippets(ByteString.copyFromUtf8("refund \uFDFA"), createDeadline(600_000)))
+                .hasSize(1);
+        ByteString text = ByteString.copyFromUtf8("refund " + "\uFDFA".repeat(349_000));
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+
+        long startNanos = threads.getCurrentThreadCpuTime();
+        Throwable failure = catchThrowable(() -> highlighter.listSnippets(text, createDeadline(5)));
+        Duration cpuTime = Duration.ofNanos(threads.getCurrentThreadCpuTime() - startNanos);
+
+        assertThat(failure).hasMessageContaining("did not finish");
+        assertThat(cpuTime).as("the CPU time with a timeout_ms of 5").isLessThan(Duration.ofMillis(20));
     }
 
     private static AnalysisDeadline createDeadline(int timeoutMs) {

@@ -12,6 +12,7 @@ import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.batch.QueryBatch;
 import io.tidemark.query.stream.InboundStream;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -109,6 +110,53 @@ class MergerBacklogTest {
         queryRunner.accept(root.tree.createReservation(1));
 
         assertThat(failureCodes).containsExactly("", "payload_too_large", "");
+    }
+
+    @Test
+    void quotaBoundsTheResultsOfManyRootsWithoutPermits() {
+        assertThat(measureHeldBytes(2 << 20)).isLessThan(1 << 20);
+    }
+
+    /** The limit leaves room for two results beyond the quota, so that every read could still finish. */
+    @Test
+    @ExpectedFailure(bug = "limits/permits_bypass_merger_quota", message = "the bytes that the merger holds")
+    void mergerBoundsTheResultsOfManyRootsWithPermits() {
+        assertThat(measureHeldBytes(Integer.MAX_VALUE))
+                .as("the bytes that the merger holds")
+                .isLessThan(3 << 20);
+    }
+
+    /** Returns the size of the results that a merger holds at once for 32 roots, each with one query for 1 MiB. */
+    private static long measureHeldBytes(int maxResponseBytes) {
+        SimulatedCluster cluster = new SimulatedCluster(1);
+        ByteString candidates = ByteString.copyFrom(new byte[1 << 20]);
+        cluster.listReaders().forEach(reader -> reader.candidates = candidates);
+        SimulatedBroker merger = cluster.listBrokers().getFirst();
+        merger.maxResultBytes = 15_000;
+        QueryBatch batch = QueryBatch.encodeQueries(
+                new BatchScope(Lane.KEYWORD, 1, merger.selectSnapshot(), BitSet.valueOf(new long[] {1})),
+                List.of(ReaderRequest.newBuilder()
+                        .setMaxResponseBytes(maxResponseBytes)
+                        .build()));
+        BlockedOutput output = new BlockedOutput();
+        List<InboundStream> streams = new ArrayList<>();
+        for (int index = 0; index < 32; index++) {
+            InboundStream stream = merger.acceptStream("root-" + index, output);
+            stream.receiveMessage(
+                    ExchangeRequest.newBuilder()
+                            .addBatches(batch.toRequest(1, 1_000))
+                            .build(),
+                    merger.readNanos());
+            streams.add(stream);
+        }
+        cluster.clock.advanceTime(500);
+        output.isReady = true;
+        streams.forEach(InboundStream::flushMessages);
+
+        assertThat(output.results.size()).isEqualTo(streams.size());
+        return output.results.stream()
+                .mapToLong(ReaderResponse::getSerializedSize)
+                .sum();
     }
 
     private static final class BlockedOutput implements InboundStream.Output {

@@ -70,6 +70,8 @@ test("the badge and the map name each fault in the status", async (context) => {
   assert.match(await page.locator("#problems").innerText(), /log-1/);
   changes = { damaged_objects: [{ key: "a1-p0-1.text", partition: 0, state: "lost" }] };
   await badge.getByText("Data lost").waitFor();
+  changes = { controller_memory_low: true };
+  await badge.getByText("Writes refused").waitFor();
   changes = { nodes: [{ name: "indexer-0", roles: ["indexer"], alive: false, draining: true }] };
   await page.locator("#problems").getByText("indexer-0").waitFor();
   changes = { nodes: [{ name: "keyword-reader-0", roles: ["keyword-reader"], alive: false, draining: false }] };

@@ -15,4 +15,16 @@ class ControllerMemoryTest extends BrokerFixture {
         controller.isControllerMemoryLow = false;
         sendRequest("POST", TICKETS + "/write", body).requireSuccess();
     }
+
+    @Test
+    void theStatusReportsLowControllerMemory() {
+        for (boolean isLow : new boolean[] {true, false}) {
+            controller.isControllerMemoryLow = isLow;
+            assertThat(sendRequest("GET", "/v1/status", null)
+                            .requireSuccess()
+                            .required("controller_memory_low")
+                            .booleanValue())
+                    .isEqualTo(isLow);
+        }
+    }
 }

@@ -86,6 +86,7 @@ public final class StatusResponse implements JsonBody {
         json.writeNumberProperty("warming_reader_count", readers.countWarmingReaders());
         json.writeNumberProperty("log_shard_count", view.getLogShards().size());
         json.writeBooleanProperty("indexing_paused", view.isIndexingPaused());
+        json.writeBooleanProperty("controller_memory_low", view.isControllerMemoryLow());
         Responses.writeObjects(
                 json,
                 "lagging_partitions",

@@ -13,7 +13,7 @@
  * @typedef {{latest_ts: number, gc_horizon_ts: number, resumed_ts: number, delta_row_count: number,
  *   segment_count: number, pin_count: number, indexing_paused: boolean, partitions: Partition[],
  *   disks: {node: string, kind: string, low: boolean}[], damaged_objects: {key: string, state: string}[],
- *   raft_groups: {name: string, state: string}[],
+ *   raft_groups: {name: string, state: string}[], controller_memory_low: boolean,
  *   nodes: {name: string, roles: string[], alive: boolean, draining: boolean}[]}} Status
  */
 

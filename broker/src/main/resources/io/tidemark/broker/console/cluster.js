@@ -84,6 +84,7 @@ function listProblems(status, nodes) {
   return [
     { title: "Data lost", level: "stale", names: listDamaged(true) },
     { title: "Log unavailable", level: "stale", names: listGroups("unavailable") },
+    { title: "Writes refused", level: "stale", names: status.controller_memory_low ? ["low controller memory"] : [] },
     {
       title: "Low disk space",
       level: "stale",

@@ -76,6 +76,10 @@ public final class ClusterHealth implements AutoCloseable {
         if (!status.path("damaged_objects").isEmpty()) {
             problems.add("the object store has damaged objects");
         }
+        // A broker of an earlier release omits this field.
+        if (status.path("controller_memory_low").booleanValue(false)) {
+            problems.add("writes are refused because controller memory is low");
+        }
         return problems;
     }
 

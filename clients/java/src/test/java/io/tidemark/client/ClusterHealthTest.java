@@ -40,6 +40,14 @@ final class ClusterHealthTest {
                 .contains(expectedProblem);
     }
 
+    @Test
+    void reportsLowControllerMemory() {
+        String status = "{\"controller_memory_low\": %b," + HEALTHY_STATUS.substring(1);
+        assertThat(listProblems(status.formatted(true)))
+                .containsExactly("writes are refused because controller memory is low");
+        assertThat(listProblems(status.formatted(false))).isEmpty();
+    }
+
     private static List<String> listProblems(String status) {
         return ClusterHealth.listProblems(Json.MAPPER.readTree(status));
     }

@@ -30,7 +30,10 @@ votes for a lost one, and follows it, only while its own log is behind that boun
 **Rejected.** Waiting for the lost member until its removal has committed would also cover those two failures. But one restart just after `replace-member` would then
 stop the group, whose old node is usually gone.
 
-**Cost.** During the replacement of a node that drops packets, a member's start takes up to 5 s longer. If the lost member replies with the only copy of an entry
+**Cost.** During the replacement of a node that drops packets, a member's restart stops writes for 7 to 13 s after its start, which can exceed the
+10 s in which a node should rejoin. The independent tester of the Raft fixes measured 7.1 to 12.8 s in six runs with the old node paused, and 0.5 s with it killed.
+From the code, a node with both roles appears to wait 5 s twice: for the controller group, and then for its shards. The wait protects acknowledged writes, so we did
+not shorten it. If the lost member replies with the only copy of an entry
 and then fails, the group waits for it or for `exclude-member`.
 
 **Test.** `MembershipChangeTest.entryOnlyOnALostMemberSurvivesTheLossOfTheLeadersDisk`.

@@ -10,6 +10,7 @@ the goodput that the first had found, so its JVMs were colder. No sampled answer
 | B | `8938c6aa` with the third attempt at K39 |
 | C | `97faacf5`, which has the fix of K39 |
 | D | C with the rejected attempts at [K48](k48-commit-latency-in-overload.md) and [K51](k51-import-delays-searches.md) |
+| E | `de6a8a4f` |
 
 | Scenario | Build | Goodput | Steal, s | Result |
 |---|---|--:|--:|---|
@@ -21,13 +22,19 @@ the goodput that the first had found, so its JVMs were colder. No sampled answer
 | | B | | 405 | Failed `fixed_heap`; 2,553 queries refused in the restart, 14,865 in the drain and 3,358 after it |
 | `pinned-cursors` | A | 3,169 | 115 | Failed: query p99 211 ms. No query was refused. |
 | | B | | 457 | Failed: 26,166 queries refused, 6,798 failed pages, and [`disk_falls_back`](slow-store-copy.md) |
+| `reader-kill` | E | 2,200, **not searched** | 621 | Passed: p99.9 149 ms |
+| | 0.4.0 | | 34 | Passed: p99.9 60 ms |
+| `slow-partition` | E | 2,250 | 1,288 | Failed the latency gates of its first four phases, also the healthy one, with 2,712 refused queries; and `refusals_name_a_frozen_partition` |
+| | 0.4.0 | | | Stopped after 28 s for lack of time |
+
+In `reader-kill`, the search threads took 8.6 cores in E and 2.9 in 0.4.0, whose run had far less steal.
 
 Two runs on a busy machine only checked the harness. `overload` on 4 cores with 200,000 documents failed the latency of answers and refusals.
 `pinned-cursors` on 5 cores beside a compilation passed its disk gates and failed 12,007 pages.
 
 ## The refusals (K40, K69, K70)
 
-Every thread's CPU time was sampled each second. In each recorded period with refusals, 14.1 to 15.1 of the 16 cores were busy or stolen, and every refusal was `overloaded`.
+Every thread's CPU time was sampled each second. In each recorded period with over 4 refusals, at least 14.1 of the 16 cores were busy or stolen.
 
 | Cores in `pinned-cursors` at 2,218 queries/s | Busy or stolen | Stolen | Search threads | A restarted reader's JIT | Refused |
 |---|--:|--:|--:|--:|--:|
@@ -40,6 +47,19 @@ So 70% of the goodput takes three quarters of the cores, and in `delta-backlog` 
 they had this cause is an inference.
 
 K70 did not reproduce with spare cores: the 60 s of B before any fault refused none of 124,706 queries and 225,711 writes.
+
+## The query path still collapses (K66, open)
+
+`benchmarks/fan-out` no longer started, because its simulated controller refused a call that brokers now make. After that repair, E ran consecutive trials of 8 s with 147 s of steal.
+
+| Queries/s | 4,000 | 4,000 | 5,000 | 5,000 | 5,000 | 7,000 | 4,000 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Failed | 0 | 48% | 16% | 0 | 25% | 23% | 25% |
+| Messages to readers for each answer | 17 | 28 | 21 | 16 | 22 | 16 | 25 |
+
+It therefore fails below a rate that it can answer. The cause was not found, and **no test in the build shows it.** The output of the same run of 0.4.0 was lost.
+
+K67 was not compared with 0.3.0 again. On its two partitions, `reader-kill` refused nothing at 1,540 queries/s with 11.7 of 16 cores busy, which is below saturation.
 
 ## Pages of 1,000 hits (K71)
 

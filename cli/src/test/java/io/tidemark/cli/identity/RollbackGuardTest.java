@@ -19,6 +19,7 @@ import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
 import io.tidemark.raft.RatisHost;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.Polling;
 import io.tidemark.testsupport.ReservedPorts;
 import java.io.IOException;
@@ -76,12 +77,7 @@ class RollbackGuardTest {
         closeResources(nodeResources);
         restoreController();
 
-        RollbackGuard readerGuard = createGuard(Role.KEYWORD_READER, connectNode(Role.KEYWORD_READER));
-        FutureTask<Boolean> readerStart = new FutureTask<>(() -> {
-            readerGuard.awaitCurrentControllers(Duration.ZERO);
-            return true;
-        });
-        nodeResources.push(Thread.startVirtualThread(readerStart)::interrupt);
+        FutureTask<Boolean> readerStart = startReaderGuardAsync();
         ControllerClient broker = connectNode(Role.BROKER);
         AWAIT.until(() -> broker.getView().getRollbackReporter().equals("keyword-reader"));
         try (RemoteControllerClient indexer = connectNode(Role.INDEXER)) {
@@ -171,6 +167,33 @@ class RollbackGuardTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "slow_clock_restore_not_confirmed", message = "the start of the reader")
+    void anEmptyIndexerWithASlowClockConfirmsASecondReturnToABackup() throws Exception {
+        confirmRestore(Duration.ofHours(1));
+        recordWrite(Role.KEYWORD_READER);
+        closeResources(nodeResources);
+        restoreController();
+
+        startGuard(Role.INDEXER, connectNode(Role.INDEXER));
+
+        assertThat(tryStartReader()).as("the start of the reader").isTrue();
+    }
+
+    @Test
+    void aRollbackToAnEarlierConfirmationIsRefused() throws Exception {
+        confirmRestore(Duration.ZERO);
+        stopCluster();
+        copyDirectory("controller", "backup");
+        startController();
+        confirmRestore(Duration.ZERO);
+        recordWrite(Role.KEYWORD_READER);
+        closeResources(nodeResources);
+        restoreController();
+
+        assertThat(tryStartReader()).isFalse();
+    }
+
+    @Test
     void aRunningNodeReportsALostWriteThatNoManifestHas() throws Exception {
         ControllerClient reader = recordWrite(Role.KEYWORD_READER);
         restoreController();
@@ -212,6 +235,33 @@ class RollbackGuardTest {
                 createConfig(role).dataDirectory(), node.getView().getCursorKey());
         AWAIT.until(() -> file.readPosition().getTs() == ts);
         return node;
+    }
+
+    private FutureTask<Boolean> startReaderGuardAsync() throws IOException {
+        RollbackGuard readerGuard = createGuard(Role.KEYWORD_READER, connectNode(Role.KEYWORD_READER));
+        FutureTask<Boolean> readerStart = new FutureTask<>(() -> {
+            readerGuard.awaitCurrentControllers(Duration.ZERO);
+            return true;
+        });
+        nodeResources.push(Thread.startVirtualThread(readerStart)::interrupt);
+        return readerStart;
+    }
+
+    private void confirmRestore(Duration clockOffset) throws Exception {
+        long unixTimeMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() + clockOffset.toMillis());
+        connectNode(Role.BROKER)
+                .submitCommand(
+                        Command.newBuilder().setConfirmRestore(unixTimeMicros).build())
+                .get();
+    }
+
+    /** Waits until the reader has either started or reported a rollback. */
+    private boolean tryStartReader() throws Exception {
+        FutureTask<Boolean> readerStart = startReaderGuardAsync();
+        ControllerClient broker = connectNode(Role.BROKER);
+        AWAIT.until(() ->
+                readerStart.isDone() || broker.getView().getRollbackReporter().equals("keyword-reader"));
+        return readerStart.isDone() && readerStart.get();
     }
 
     private void startGuard(Role role, ControllerClient node) throws Exception {

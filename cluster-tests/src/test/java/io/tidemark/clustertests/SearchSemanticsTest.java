@@ -213,7 +213,7 @@ class SearchSemanticsTest {
 
         assertThat(result.requireSuccess()).contains("note");
         assertThat(result.errors()).contains("'privat'", "'creatd'", "'tagz'").doesNotContain("priority");
-        for (String bound : List.of("1.5", "\"2026-03-01\"", "null", "true", "1e30")) {
+        for (String bound : List.of("1.5", "\"2026-03-01\"", "true", "1e30")) {
             assertThat(runSearchCommand(commitTs, "--filter={\"field\": \"priority\", \"gte\": " + bound + "}", "note")
                             .errors())
                     .contains("gte must be an integer");

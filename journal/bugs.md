@@ -21,7 +21,14 @@ and D numbers are disagreements between documents.
 | K57, the rest: other collections' writes end the pinned feed of a collection with writes | `ErasuresTest` | [entry](k57-other-writes-end-pinned-feed.md) |
 | K46: a new cluster lacks its later capacity | `NewClusterTest` | [entry](r2-new-cluster.md) |
 | K48: latency in overload; the test covers writes, and a fix was reverted | `WriteCreditsTest` | [entry](k48-commit-latency-in-overload.md) |
-| K39, R3: a drain takes the readers' cores | `AvailabilityTest` | [entry](k39-drain-takes-cores.md) |
+| A second return to a backup with slow clocks is not confirmed | `RollbackGuardTest` | [entry](slow-clock-restore-not-confirmed.md) |
+| `restore_across_upgrade_loses_history`, in a partition with an accepted loss | `AcceptedLossTest` | [entry](restore-across-upgrade-loses-history.md) |
+| K56, the rest: ended rows from before an accepted loss have no source | `AcceptedLossTest` | [entry](k56-repair-ends-pinned-snapshot.md) |
+| `purge_fills_disk_and_stops_writes` | `IndexerDiskSpaceTest` | [entry](purge-fills-disk.md) |
+| A log node's heap grows without cuts | `ShardStateTest` | [entry](shard-reports-grow-without-cuts.md) |
+| Queries with permits bypass a merger's quota | `MergerBacklogTest` | [entry](received-results-exhaust-broker.md) |
+| A mixed batch waits with its first collection's uploads | `BatchUploadTest` | [entry](batch-uploads-share-one-quota.md) |
+| The normalization of one long text outlasts the deadline | `HighlighterTest` | [entry](large-tickets-fail-highlight.md) |
 | K51: an import delays other searches | `SearchBesideImportTest` | [entry](k51-import-delays-searches.md) |
 | K50, the rest: very large responses in a heap below 1 GiB | `MemoryBudgetTest` | [entry](k50-shared-response-memory.md) |
 
@@ -29,15 +36,18 @@ and D numbers are disagreements between documents.
 
 | Bug | State |
 |---|---|
-| K40: refusals in `pinned-cursors` | Reproduced in [one of three runs](cost-of-0.5.0.md#pinned-cursors) on 16 cores |
-| K41's latency, K69, K71: refusals and latency in large runs | Not investigated |
-| K66, K67, K70: refusals near saturation | May share the cause of K47; not measured again |
+| `idle_priority_process_starves_flushes`, `import_downloads_feed_on_slow_link`, `touched_cache_refuses_later_searches` | Caused by fixes; [entry](open-regressions-of-fixes.md) |
+| K66: brokers fail below capacity with hundreds of readers | [Reproduced](scenario-runs-of-0.5.0.md); the cause is unknown |
+| R4, the rest: `fixed_heap` | [Still fails](r4-reader-heap-grows.md) |
+| K39's scenario, R3, K40, K41, K69: refusals and latency in large runs | [Reproduced](scenario-runs-of-0.5.0.md) with nearly all cores busy. K40 may share the cause of K46. |
+| K67 | Not compared with 0.3.0 again |
 
 ## Not reproduced
 
 | Bug | What was tried |
 |---|---|
 | K44, K45, K54, K64, K68 | [Kills, pauses, a drain and rolling restarts](k44-requests-fail-below-capacity.md) on 4 cores, but not near capacity. `AvailabilityTest` accepts no failure. |
+| K70, K71 | [Runs with spare cores](scenario-runs-of-0.5.0.md) |
 | K63, K65 | [Four trials each](k63-k65-not-reproduced.md), at a lower load |
 | A new node's RPC port stopped answering | [44 replacements under faults](leader-crash-during-removal-stops-group.md) |
 | With a lost segment, `cluster up` writes no `cluster.json` | `RepairModelTest` starts such a cluster |
@@ -162,6 +172,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [batch_holds_finished_permits](batch-holds-finished-permits.md) | `StalledClientTest` |
 | [batch_uploads_share_one_quota](batch-uploads-share-one-quota.md) | `StalledClientTest` |
 | [batched_small_responses_exhaust_broker](batched-small-responses-exhaust-broker.md) | `StalledClientTest` |
+| [blocked_reads_fill_shared_window](blocked-reads-fill-shared-window.md) | `ReadQueueTest` |
 | [broker_cut_off_from_shard_leaders](broker-cut-off-from-shard-leaders.md) | `SlowLinkTest` |
 | [chunked_searches_refuse_other_collections](chunked-searches-refuse-other-collections.md) | `StalledClientTest` |
 | [cluster_up_kills_long_migration](cluster-up-kills-long-migration.md) | `OperatorCommandsTest` |
@@ -171,6 +182,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [console_age_freezes](console-age-freezes.md) | `states.test.js` |
 | [console_reload_changes_collection](console-reload-changes-collection.md) | `states.test.js` |
 | [console_slider_skipped_timestamps](console-slider-skipped-timestamps.md) | `states.test.js` |
+| [controller_memory_limit_reported_healthy](controller-memory-limit-reported-healthy.md) | `ControllerMemoryTest`, `ClusterHealthTest` |
 | [cursor_and_feed_cross_restore](cursor-and-feed-cross-restore.md) | `ReturnToBackupTest` |
 | [export_of_largest_attribute](export-of-largest-attribute.md) | `InterruptedImportTest`, `VersionedImportTest` |
 | [facet_responses_exhaust_broker](facet-responses-exhaust-broker.md) | `StalledClientTest` |
@@ -284,6 +296,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | K42, for writes | [entry](k42-paused-shard.md) |
 | K43; the recorded extreme was not reproduced | [entry](k43-reader-rejoin.md) |
 | K49 | [entry](k49-concurrent-large-writes.md) |
+| K39: the indexer's share of the cores | [entry](k39-drain-takes-cores.md) |
 | K53 | [entry](k53-nested-runs.md) |
 | K55; the recorded extreme was not reproduced | [entry](k55-late-min-ts-refusal.md) |
 | K58, on Linux | [entry](k58-write-as-port-closes.md) |
@@ -333,6 +346,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | Highlights of the largest page exceed the default timeout | The refusal is timely, and a longer timeout succeeds; [entry](large-tickets-fail-highlight.md). |
 | An unreadable object holds the log | The log may be its only repair source; [entry](unreadable-object-aborts-inventory.md). |
 | `silent_lost_member_delays_rejoin` | One member is lost, and a second restarts; [entry](lost-member-completes-majority.md). |
+| `accepted_loss_applies_equal_version` | That version sends the lost document again; [entry](accepted-loss-applies-rejected-upsert.md). |
 | K72 | A missing check. Histories under faults were checked on one machine only. |
 
 ## Leads
@@ -373,6 +387,9 @@ New leads, not followed up:
 - A `min_ts` search once got `snapshot_expired` while a loss was being applied.
 - An indexer that lacks the mount of a moved store may take the old location back.
 - The controllers' list of retired objects grows while the store refuses deletes.
+- Seen once: `import` made a document of a Markdown rule between rows, and read R's `1:3` as one value.
+- A body's `commit_deadline_ts` overrides an earlier one in the query.
+- A damaged segment holds the log, so the controller's memory limit may eventually stop all writes.
 - Two live nodes with one name, and `exclude-member` with a second fault, have not been tried.
 
 ## Documents

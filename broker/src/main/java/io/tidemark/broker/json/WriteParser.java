@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import tools.jackson.core.JsonToken;
 
 /** Parses the body of {@code write}. */
@@ -36,7 +37,7 @@ public final class WriteParser {
         return parseWrite(body, DEFAULT_TIMEOUT_MS, OptionalLong.empty());
     }
 
-    /** The defaults apply if {@code body} has no {@code timeout_ms} or no {@code commit_deadline_ts}. */
+    /** The defaults apply if {@code body} has no {@code timeout_ms} or no earlier {@code commit_deadline_ts}. */
     public static WriteRequest parseWrite(byte[] body, int defaultTimeoutMs, OptionalLong defaultDeadlineTs) {
         return JsonInput.parseBody(
                 body, input -> new WriteParser(input).readWrite(defaultTimeoutMs, defaultDeadlineTs));
@@ -60,8 +61,9 @@ public final class WriteParser {
                 default -> throw input.refuseField("upserts, deletes, patches, timeout_ms or commit_deadline_ts");
             }
         }
-        return new WriteRequest(
-                operations, timeoutMs, commitDeadlineTs.isPresent() ? commitDeadlineTs : defaultDeadlineTs);
+        OptionalLong earliestDeadlineTs = LongStream.concat(commitDeadlineTs.stream(), defaultDeadlineTs.stream())
+                .min();
+        return new WriteRequest(operations, timeoutMs, earliestDeadlineTs);
     }
 
     private void readOperations(Supplier<Operation.Builder> operationReader) {

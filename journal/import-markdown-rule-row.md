@@ -4,6 +4,8 @@
 
 **Cause.** A rule needed dashes in every cell, but the outer `|` add empty cells.
 
-**Fix.** `CsvRowReader.isHeaderRule` ignores those cells, and accepts alignment colons.
+**Fix.** `CsvRowReader.isHeaderRule` ignores those cells, and accepts alignment colons. The independent tester of the broker and
+import fixes found that a rule between rows still became a document, because only the line below a header was checked. A table with an
+outer `|` now skips a rule on any line, if a cell has at least three dashes.
 
-**Test.** `InputFormatsTest.skipsTheRuleOfAMarkdownTable`.
+**Test.** `InputFormatsTest.skipsTheRuleOfAMarkdownTable` and `skipsARuleBetweenTheRowsOfAMarkdownTable`.

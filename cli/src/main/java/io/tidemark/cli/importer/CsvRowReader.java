@@ -170,7 +170,7 @@ final class CsvRowReader {
         boolean followsHeader = lineNumber == latestHeaderLineNumber + 1;
         isPsqlAligned |= isPsqlDecoration && followsHeader;
         if (isPsqlDecoration
-                || (followsHeader && isHeaderRule(cells))
+                || ((followsHeader || mayBeMarkdownRule(cells)) && isHeaderRule(cells))
                 || cells.stream().allMatch(String::isBlank)) {
             return;
         }
@@ -215,6 +215,13 @@ final class CsvRowReader {
                 .skip(startIndex)
                 .map(String::strip)
                 .allMatch(RULE_CELL.asMatchPredicate());
+    }
+
+    /** Cells of one or two dashes may be placeholders in a data row. */
+    private boolean mayBeMarkdownRule(List<String> cells) {
+        return header.names.getFirst().isEmpty()
+                && header.format.getDelimiterString().equals("|")
+                && cells.stream().anyMatch(cell -> cell.contains("---"));
     }
 
     private boolean isTotalsRow(List<String> cells) {

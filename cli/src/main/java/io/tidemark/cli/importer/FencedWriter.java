@@ -1,5 +1,6 @@
 package io.tidemark.cli.importer;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.client.ApiError;
 import io.tidemark.client.ChangesResponse;
 import io.tidemark.client.TidemarkClientException;
@@ -12,6 +13,9 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -21,7 +25,7 @@ import java.util.function.ToLongFunction;
  * Keeps a write of a stopped run, which may wait in a paused broker, from committing after a write of a later run.
  *
  * <p>A lease is an empty write, and each write's commit deadline is a fixed window above a lease's commit timestamp. The change
- * feed thus shows a later run every deadline that it must wait for. No local clock is involved. Thread-safe.
+ * feed thus shows a later run every deadline that it must wait for. No deadline uses a local clock. Thread-safe.
  */
 public final class FencedWriter {
     static final long COMMIT_WINDOW_MICROS = BatchWriter.WRITE_TIMEOUT_MS * 1_000L;
@@ -125,8 +129,22 @@ public final class FencedWriter {
 
     private void waitForEarlierLeases() {
         long latestTs = latestTsReader.getAsLong();
-        findLastUnreleasedLease(latestTs)
+        findLeaseWithinWindow(latestTs)
                 .ifPresent(leaseTs -> waitForTimestamp(leaseTs + COMMIT_WINDOW_MICROS, latestTsReader, sleeper));
+    }
+
+    /** Returns {@code latestTs} if reading the change feed takes longer than the wait that it can avoid. */
+    private Optional<Long> findLeaseWithinWindow(long latestTs) {
+        FutureTask<Optional<Long>> search = new FutureTask<>(() -> findLastUnreleasedLease(latestTs));
+        Thread.startVirtualThread(search);
+        try {
+            return Uninterruptibles.getUninterruptibly(search, Duration.of(COMMIT_WINDOW_MICROS, ChronoUnit.MICROS));
+        } catch (TimeoutException _) {
+            search.cancel(true);
+            return Optional.of(latestTs);
+        } catch (ExecutionException failure) {
+            throw failure.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(failure);
+        }
     }
 
     /** Returns {@code latestTs} if a drop or a restart hides a part of the window before it. */

@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,8 +28,12 @@ class FencedWriterTest {
     private long lastDeadlineTs;
 
     private FencedWriter createWriter() {
+        return createWriter(this::readChanges);
+    }
+
+    private FencedWriter createWriter(LongFunction<ChangesResponse> changesReader) {
         return new FencedWriter(
-                this::commitWrite, () -> clusterTs, this::readChanges, delay -> clusterTs += delay.toNanos() / 1000);
+                this::commitWrite, () -> clusterTs, changesReader, delay -> clusterTs += delay.toNanos() / 1000);
     }
 
     private ChangesResponse readChanges(long afterTs) {
@@ -104,6 +110,25 @@ class FencedWriterTest {
                 assertThat(nextWriter.commitWrite(WRITE)).isGreaterThan(earlierDeadlineTs);
             }
         }
+    }
+
+    @Test
+    void waitsForTheWindowIfTheChangeFeedIsSlow() {
+        writer.commitWrite(WRITE);
+        long earlierDeadlineTs = lastDeadlineTs;
+        CompletableFuture<Boolean> isReadInterrupted = new CompletableFuture<>();
+        FencedWriter nextWriter = createWriter(afterTs -> {
+            try {
+                Thread.sleep(FencedWriter.COMMIT_WINDOW_MICROS / 1000 * 2);
+                isReadInterrupted.complete(false);
+            } catch (InterruptedException _) {
+                isReadInterrupted.complete(true);
+            }
+            throw new IllegalStateException("The read after " + afterTs + " got no response");
+        });
+
+        assertThat(nextWriter.commitWrite(WRITE)).isGreaterThan(earlierDeadlineTs);
+        assertThat(isReadInterrupted.join()).isTrue();
     }
 
     @Test

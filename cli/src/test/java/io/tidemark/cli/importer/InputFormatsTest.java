@@ -380,6 +380,12 @@ class InputFormatsTest {
     }
 
     @Test
+    void skipsARuleBetweenTheRowsOfAMarkdownTable() throws IOException {
+        assertThat(readDocuments("| id | text |\n|----|------|\n| 1 | a |\n|----|------|\n| - | - |\n| -- | b |\n"))
+                .containsExactly(new Document("1", "a"), new Document("-", "-"), new Document("--", "b"));
+    }
+
+    @Test
     void readsAnRVectorOrRefusesIt() throws IOException {
         assertThat(readListCell("c(\"a\", \"b, c\")")).isEqualTo(List.of("a", "b, c"));
         assertThat(readListCell("list(1, 2)")).isEqualTo(List.of("1", "2"));

@@ -226,6 +226,10 @@ public final class BlockVerifier {
 
     void checkUnmodifiedSince(long startNanos) {
         if (modifications.mayBeModifiedSince(startNanos)) {
+            // Otherwise each file that was touched along with this one would fail another read.
+            for (BlockVerifier file : BY_ADDRESS.values()) {
+                var _ = file.modifications.mayBeModifiedSince(startNanos);
+            }
             throw new DamagedBlockException(String.valueOf(path.getFileName()));
         }
     }

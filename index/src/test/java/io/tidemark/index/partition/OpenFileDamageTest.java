@@ -262,6 +262,22 @@ class OpenFileDamageTest {
     }
 
     @Test
+    void oneRefusalObservesTheModificationTimesOfAllOpenFiles() throws IOException, InterruptedException {
+        try (PartitionIndex index = openIndex()) {
+            List<Object> expected = List.of(runQuery(index, 1), runQuery(index, 2));
+            for (String fileName : List.of("s.rows", "s.keyword", "s.vec")) {
+                Files.setLastModifiedTime(directory.resolve(fileName), FileTime.fromMillis(0));
+            }
+            assertThatThrownBy(() -> runQuery(index, 1)).hasMessageContaining("was modified");
+
+            // Exceeds ModificationDetector.RESOLUTION_NANOS. Polling would hide further refusals.
+            Thread.sleep(50);
+
+            assertThat(List.of(runQuery(index, 1), runQuery(index, 2))).isEqualTo(expected);
+        }
+    }
+
+    @Test
     void deleteDoesNotMissARowWithADamagedId() throws IOException {
         try (PartitionIndex index = openIndex()) {
             damageTarget("s.rows");

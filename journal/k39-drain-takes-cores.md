@@ -4,7 +4,7 @@
 - **Symptom.** The drain of 30 million rows refused 5% of the queries.
 - **Cause.** An indexer's `BackgroundBudget` counted all time as spare, also where readers share its cores.
 - **Fix.** `DeferrableWorkShare` reads the idle time of the indexer's CPUs from Linux. While clients search, large merges and the tasks of a backlog or an import
-  leave a fifth of that time idle, and get at least 4% of it. An erasure, a low disk, or a lag that has grown by 10 minutes lifts the limit.
+  leave a fifth of that time idle, and get at least 4% of it. An erasure, a low disk, or a lag that has grown by 10 minutes ([10 s after the drain](pacing-delays-steady-flushes.md)) lifts the limit.
 - **Test.** `AvailabilityTest.aFlushOfABacklogLeavesASharedCoreToSearches` allows the indexer 25% of a shared core. It took 51%, and now takes 18%. Also `DeferrableWorkShareTest`.
 - **Cost.** The flush of 10 million rows under load took 179 s instead of 89 s, in one run each.
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class DeferrableWorkShare {
     static final long UPDATE_INTERVAL_MICROS = 500_000;
 
+    /** The default {@code flush_interval}. Pacing must not make the flushes of a steady write load fall behind. */
+    private static final long MAX_STEADY_LAG_GROWTH_MICROS = TimeUnit.SECONDS.toMicros(10);
+
     /** A machine that stays busy must not let the backlog grow until a disk is full. */
     static final long MAX_LAG_GROWTH_MICROS = TimeUnit.MINUTES.toMicros(10);
 
@@ -36,6 +39,9 @@ final class DeferrableWorkShare {
     // Confined to the thread that calls updateShare.
     private @Nullable CpuSample previousSample;
     private long minLagMicros = Long.MAX_VALUE;
+    /** Writes before this timestamp are the backlog of a pause or a restart. */
+    private long backlogEndTs;
+
     private CompletableFuture<?> statusRequest = CompletableFuture.completedFuture(true);
 
     DeferrableWorkShare(String nodeName, ControllerClient controller, int coreCount) {
@@ -90,10 +96,14 @@ final class DeferrableWorkShare {
         long lagMicros = latestTs - flushedTs;
         // A backlog that arose while this indexer could not flush is not the result of its delays.
         boolean isFlushing = !view.isIndexingPaused() && lagMicros > 0;
+        if (minLagMicros == Long.MAX_VALUE) {
+            backlogEndTs = latestTs;
+        }
+        long maxGrowthMicros = flushedTs < backlogEndTs ? MAX_LAG_GROWTH_MICROS : MAX_STEADY_LAG_GROWTH_MICROS;
         minLagMicros = isFlushing ? Math.min(minLagMicros, lagMicros) : Long.MAX_VALUE;
         return isErasing
                 || flushedTs < view.getErasurePlan().getFlushTs()
                 || !view.getDiskShortages().isEmpty()
-                || (isFlushing && lagMicros - minLagMicros > MAX_LAG_GROWTH_MICROS);
+                || (isFlushing && lagMicros - minLagMicros > maxGrowthMicros);
     }
 }

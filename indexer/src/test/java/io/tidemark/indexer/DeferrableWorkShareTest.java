@@ -8,6 +8,7 @@ import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.DiskShortage;
 import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.api.proto.NodeReport;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.platform.CpuSample;
 import io.tidemark.testsupport.FakeController;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DeferrableWorkShareTest {
     private static final int CPU_COUNT = 16;
 
+    private long partitionFlushedTs;
     private float searchRate = 100;
     private ErasurePlan erasurePlan = ErasurePlan.getDefaultInstance();
     private List<DiskShortage> diskShortages = List.of();
@@ -34,6 +36,13 @@ class DeferrableWorkShareTest {
                             .setIsAlive(true)
                             .setReport(NodeReport.newBuilder().setClientSearchRate(searchRate)))
                     .build());
+        }
+
+        @Override
+        public PartitionManifest getManifest(int partition) {
+            return PartitionManifest.newBuilder()
+                    .setFlushedTs(partitionFlushedTs)
+                    .build();
         }
 
         @Override
@@ -92,6 +101,16 @@ class DeferrableWorkShareTest {
         assertThat(runUpdates(1)).isLessThan(0.1);
         controller.advanceTimestamp(DeferrableWorkShare.MAX_LAG_GROWTH_MICROS + 1);
         assertThat(runUpdates(1)).isEqualTo(1);
+    }
+
+    @Test
+    void smallLagGrowthEndsTheDelayOnceTheBacklogIsFlushed() {
+        assertThat(runUpdates(1)).isLessThan(0.1);
+        partitionFlushedTs = controller.getLatestCut().getTs();
+        controller.advanceTimestamp(1_000_000);
+        assertThat(runUpdates(1)).isLessThan(0.1);
+        controller.advanceTimestamp(11_000_000);
+        assertThat(runUpdates(1)).as("the share after a lag growth of 11 s").isEqualTo(1);
     }
 
     /** Returns the share after ten intervals in which other processes need {@code otherDemand} of the CPUs' time. */

@@ -6,6 +6,7 @@ import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.cluster.SearchRates;
 import io.tidemark.platform.CpuSample;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class DeferrableWorkShare {
     static final long UPDATE_INTERVAL_MICROS = 500_000;
 
-    /** The default {@code flush_interval}. Pacing must not make the flushes of a steady write load fall behind. */
-    private static final long MAX_STEADY_LAG_GROWTH_MICROS = TimeUnit.SECONDS.toMicros(10);
+    private static final long MIN_STEADY_LAG_GROWTH_MICROS = TimeUnit.SECONDS.toMicros(10);
 
     /** A machine that stays busy must not let the backlog grow until a disk is full. */
     static final long MAX_LAG_GROWTH_MICROS = TimeUnit.MINUTES.toMicros(10);
@@ -32,6 +32,9 @@ final class DeferrableWorkShare {
     private final String nodeName;
     private final ControllerClient controller;
     private final int coreCount;
+    /** Pacing must not make the flushes of a steady write load fall behind. Without it, the lag varies by one flush interval. */
+    private final long maxSteadyLagGrowthMicros;
+
     private final AtomicBoolean isShareInUse = new AtomicBoolean();
     private volatile double spareShare = 1;
     private volatile boolean hasSearches;
@@ -44,10 +47,12 @@ final class DeferrableWorkShare {
 
     private CompletableFuture<?> statusRequest = CompletableFuture.completedFuture(true);
 
-    DeferrableWorkShare(String nodeName, ControllerClient controller, int coreCount) {
+    DeferrableWorkShare(String nodeName, ControllerClient controller, int coreCount, Duration flushInterval) {
         this.nodeName = nodeName;
         this.controller = controller;
         this.coreCount = coreCount;
+        maxSteadyLagGrowthMicros = Math.clamp(
+                TimeUnit.MICROSECONDS.convert(flushInterval), MIN_STEADY_LAG_GROWTH_MICROS, MAX_LAG_GROWTH_MICROS);
     }
 
     /** Returns a positive share of {@code coreCount}, up to 1. Thread-safe. */
@@ -99,7 +104,7 @@ final class DeferrableWorkShare {
         if (minLagMicros == Long.MAX_VALUE) {
             backlogEndTs = latestTs;
         }
-        long maxGrowthMicros = flushedTs < backlogEndTs ? MAX_LAG_GROWTH_MICROS : MAX_STEADY_LAG_GROWTH_MICROS;
+        long maxGrowthMicros = flushedTs < backlogEndTs ? MAX_LAG_GROWTH_MICROS : maxSteadyLagGrowthMicros;
         minLagMicros = isFlushing ? Math.min(minLagMicros, lagMicros) : Long.MAX_VALUE;
         return isErasing
                 || flushedTs < view.getErasurePlan().getFlushTs()

@@ -39,7 +39,8 @@ public final class Indexer implements AutoCloseable {
         SegmentCache cache = new SegmentCache(cacheDirectory, verifiedStore);
         inventory = new StoreInventory(config, controller, store, verifiedStore);
         int coreCount = Runtime.getRuntime().availableProcessors();
-        workShare = new DeferrableWorkShare(config.name(), controller, coreCount);
+        workShare = new DeferrableWorkShare(
+                config.name(), controller, coreCount, config.settings().flushInterval());
         BackgroundBudget budget = BackgroundBudget.createWithoutMinimum(coreCount, workShare::getShare);
         scrubber = new StoreScrubber(config, view, verifiedStore, cache, budget);
         uploader = new CacheUploader(

@@ -11,6 +11,7 @@ import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.platform.CpuSample;
 import io.tidemark.testsupport.FakeController;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,7 +56,8 @@ class DeferrableWorkShareTest {
             return DeferrableWorkShareTest.this.diskShortages;
         }
     };
-    private final DeferrableWorkShare share = new DeferrableWorkShare("indexer", controller, CPU_COUNT);
+    private DeferrableWorkShare share =
+            new DeferrableWorkShare("indexer", controller, CPU_COUNT, Duration.ofSeconds(10));
 
     @BeforeEach
     void assignPartition() {
@@ -103,14 +105,18 @@ class DeferrableWorkShareTest {
         assertThat(runUpdates(1)).isEqualTo(1);
     }
 
-    @Test
-    void smallLagGrowthEndsTheDelayOnceTheBacklogIsFlushed() {
+    @ParameterizedTest
+    @CsvSource({"2, 10", "10, 10", "60, 60"})
+    void smallLagGrowthEndsTheDelayOnceTheBacklogIsFlushed(int flushIntervalSeconds, long maxGrowthSeconds) {
+        share = new DeferrableWorkShare("indexer", controller, CPU_COUNT, Duration.ofSeconds(flushIntervalSeconds));
         assertThat(runUpdates(1)).isLessThan(0.1);
         partitionFlushedTs = controller.getLatestCut().getTs();
         controller.advanceTimestamp(1_000_000);
         assertThat(runUpdates(1)).isLessThan(0.1);
-        controller.advanceTimestamp(11_000_000);
-        assertThat(runUpdates(1)).as("the share after a lag growth of 11 s").isEqualTo(1);
+        controller.advanceTimestamp((maxGrowthSeconds - 2) * 1_000_000);
+        assertThat(runUpdates(1)).isLessThan(0.1);
+        controller.advanceTimestamp(3_000_000);
+        assertThat(runUpdates(1)).as("the share after the lag growth").isEqualTo(1);
     }
 
     /** Returns the share after ten intervals in which other processes need {@code otherDemand} of the CPUs' time. */

@@ -40,6 +40,7 @@ public final class FencedWriter {
     private final LongSupplier latestTsReader;
     private final LongFunction<ChangesResponse> changesReader;
     private final BatchWriter.Sleeper sleeper;
+    private final Duration leaseSearchTimeout;
     private final NavigableSet<Long> leaseTimestamps = new TreeSet<>();
     private final AtomicLong lastCommitTs = new AtomicLong();
     private boolean hasCheckedEarlierLeases;
@@ -53,6 +54,21 @@ public final class FencedWriter {
             LongSupplier latestTsReader,
             LongFunction<ChangesResponse> changesReader,
             BatchWriter.Sleeper sleeper) {
+        this(
+                writeRequest,
+                latestTsReader,
+                changesReader,
+                sleeper,
+                Duration.of(COMMIT_WINDOW_MICROS, ChronoUnit.MICROS));
+    }
+
+    FencedWriter(
+            ToLongFunction<WriteRequest> writeRequest,
+            LongSupplier latestTsReader,
+            LongFunction<ChangesResponse> changesReader,
+            BatchWriter.Sleeper sleeper,
+            Duration leaseSearchTimeout) {
+        this.leaseSearchTimeout = leaseSearchTimeout;
         this.writeRequest = writeRequest;
         this.latestTsReader = latestTsReader;
         this.changesReader = changesReader;
@@ -138,7 +154,7 @@ public final class FencedWriter {
         FutureTask<Optional<Long>> search = new FutureTask<>(() -> findLastUnreleasedLease(latestTs));
         Thread.startVirtualThread(search);
         try {
-            return Uninterruptibles.getUninterruptibly(search, Duration.of(COMMIT_WINDOW_MICROS, ChronoUnit.MICROS));
+            return Uninterruptibles.getUninterruptibly(search, leaseSearchTimeout);
         } catch (TimeoutException _) {
             search.cancel(true);
             return Optional.of(latestTs);

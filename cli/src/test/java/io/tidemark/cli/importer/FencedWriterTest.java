@@ -10,9 +10,11 @@ import io.tidemark.client.WriteRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,12 +30,16 @@ class FencedWriterTest {
     private long lastDeadlineTs;
 
     private FencedWriter createWriter() {
-        return createWriter(this::readChanges);
+        return createWriter(this::readChanges, Duration.ofMinutes(5));
     }
 
-    private FencedWriter createWriter(LongFunction<ChangesResponse> changesReader) {
+    private FencedWriter createWriter(LongFunction<ChangesResponse> changesReader, Duration leaseSearchTimeout) {
         return new FencedWriter(
-                this::commitWrite, () -> clusterTs, changesReader, delay -> clusterTs += delay.toNanos() / 1000);
+                this::commitWrite,
+                () -> clusterTs,
+                changesReader,
+                delay -> clusterTs += delay.toNanos() / 1000,
+                leaseSearchTimeout);
     }
 
     private ChangesResponse readChanges(long afterTs) {
@@ -116,19 +122,12 @@ class FencedWriterTest {
     void waitsForTheWindowIfTheChangeFeedIsSlow() {
         writer.commitWrite(WRITE);
         long earlierDeadlineTs = lastDeadlineTs;
-        CompletableFuture<Boolean> isReadInterrupted = new CompletableFuture<>();
-        FencedWriter nextWriter = createWriter(afterTs -> {
-            try {
-                Thread.sleep(FencedWriter.COMMIT_WINDOW_MICROS / 1000 * 2);
-                isReadInterrupted.complete(false);
-            } catch (InterruptedException _) {
-                isReadInterrupted.complete(true);
-            }
-            throw new IllegalStateException("The read after " + afterTs + " got no response");
-        });
+        CompletableFuture<ChangesResponse> page =
+                new CompletableFuture<ChangesResponse>().orTimeout(1, TimeUnit.MINUTES);
+        FencedWriter nextWriter = createWriter(_ -> page.join(), Duration.ofMillis(50));
 
         assertThat(nextWriter.commitWrite(WRITE)).isGreaterThan(earlierDeadlineTs);
-        assertThat(isReadInterrupted.join()).isTrue();
+        page.cancel(false);
     }
 
     @Test

@@ -33,7 +33,15 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
 
     /** Closes {@code input}. Throws {@link ImportException} at the first bad row. */
     public void readOperations(String fileName, InputStream input, OperationSink sink) {
-        readRows(fileName, input, row -> sink.addOperation(mapping.mapRow(row)), sink);
+        RangeCellCheck rangeCheck = new RangeCellCheck(mapping);
+        readRows(
+                fileName,
+                input,
+                row -> {
+                    rangeCheck.checkRow(row);
+                    sink.addOperation(mapping.mapRow(row));
+                },
+                sink);
     }
 
     /**

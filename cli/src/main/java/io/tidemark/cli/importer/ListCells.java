@@ -27,8 +27,8 @@ final class ListCells {
     /** Python means the word, and PostgreSQL the word with its quotes. */
     private static final Pattern AMBIGUOUS_SET = Pattern.compile("\\{'[^',]*+'}");
 
-    private static final Set<String> EMPTY_LISTS =
-            Set.of("set()", "c()", "list()", "character(0)", "integer(0)", "numeric(0)", "logical(0)");
+    private static final Set<String> EMPTY_R_VECTORS =
+            Set.of("c()", "list()", "character(0)", "integer(0)", "numeric(0)", "logical(0)");
     private static final Pattern R_VECTOR_START =
             Pattern.compile("(?:c|list)\\(\\s*+(?:[\"'`\\d-]|NA|NULL|TRUE|FALSE|[\\w.]++\\s*+[=(])");
 
@@ -47,7 +47,7 @@ final class ListCells {
     /** Returns empty for a cell in brackets that is not a flat array of strings or numbers. */
     static Optional<List<String>> parseCell(String cell) {
         String text = cell.strip();
-        if (EMPTY_LISTS.contains(text)) {
+        if (text.equals("set()") || EMPTY_R_VECTORS.contains(text)) {
             return Optional.of(List.of());
         }
         if (R_VECTOR_START.matcher(text).lookingAt()) {
@@ -82,6 +82,11 @@ final class ListCells {
         return startsQuotedList
                 ? Optional.empty()
                 : parseElements(text, PLAIN_ELEMENT, ListCells::stripDelimiters, _ -> true);
+    }
+
+    static boolean isRVector(String strippedCell) {
+        return EMPTY_R_VECTORS.contains(strippedCell)
+                || R_VECTOR_START.matcher(strippedCell).lookingAt();
     }
 
     private static Pattern compileElement(String quotedRegex) {

@@ -9,10 +9,7 @@
 the broker now accepts. Omitting the deadline would have allowed a late commit. The marker follows in its own patch.
 
 The marker also pushed a document of 20 MiB over its limit if the last part was smaller than the marker. `DocumentSize` now extends that part.
-
-**Open** (`clients/import_marker_at_both_limits`). Extending the last part fails if the attribute before it fills a request by itself, in
-bytes or elements. Such a document, with a version and within about 70 bytes of 20 MiB, still stops the import with an error. Removing the marker
-earlier would let an interrupted import look complete.
+If it cannot, the [marker is removed earlier](import-marker-at-both-limits.md).
 
 **Cost.** Two query parameters in the API. A broker of an older release refuses them.
 

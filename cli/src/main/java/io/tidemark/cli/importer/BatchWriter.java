@@ -136,6 +136,7 @@ public final class BatchWriter {
         List<Operation> operations = versionTies.selectSafeOperations(batch);
         List<Operation> appliedOperations = new ArrayList<>();
         if (!operations.isEmpty()) {
+            versionTies.createPrecisionRequest(operations).ifPresent(request -> commitRequest(request, batch));
             Commit commit = commitRequest(Batch.createRequest(operations), batch);
             Map<String, StoredDocument> versionsById = collection.getDocumentsById(
                     operations.stream()

@@ -84,6 +84,7 @@ public record ColumnMapping(
                     isDelete,
                     row.fileName(),
                     row.lineNumber(),
+                    versionField != null && FeedColumns.isDateVersion(versionField),
                     versionField == null ? null : FeedColumns.parseVersionNanos(versionField));
         } catch (IllegalArgumentException exception) {
             throw new ImportException(row.formatLocation(), String.valueOf(exception.getMessage()));

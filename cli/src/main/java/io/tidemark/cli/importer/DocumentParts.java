@@ -70,15 +70,30 @@ final class DocumentParts {
                                 + name + "' shows; repeat that import, or raise this row's version");
             }
         }
+        for (Map<String, Object> part : parts.subList(findFirstUnmarkedIndex(), parts.size())) {
+            if (!stored.attributes().keySet().containsAll(part.keySet())) {
+                throw new ImportException(
+                        operation.formatLocation(),
+                        "the stored document has this row's version but lacks some of its last attributes, after an"
+                                + " interrupted import or a patch; raise the row's version to restore them, or remove the row");
+            }
+        }
         return List.of();
+    }
+
+    private int findFirstUnmarkedIndex() {
+        return markerName == null ? parts.size() : DocumentSize.findFirstUnmarkedIndex(operation.document(), parts);
     }
 
     private List<Patch> createPatches(int committedCount, Set<String> storedNames) {
         List<Patch> patches = new ArrayList<>();
+        int firstUnmarkedIndex = Math.max(committedCount, findFirstUnmarkedIndex());
         for (int index = committedCount; index < parts.size(); index++) {
             Map<String, @Nullable Object> attributes = new LinkedHashMap<String, @Nullable Object>(parts.get(index));
             attributes.keySet().removeIf(storedNames::contains);
-            if (markerName != null) {
+            if (markerName != null && index == firstUnmarkedIndex) {
+                patches.add(new Patch(operation.getId(), Map.of()).withRemoval(markerName));
+            } else if (markerName != null && index < firstUnmarkedIndex) {
                 if (DocumentSize.isOversizedPart(parts.get(index))) {
                     patches.add(new Patch(operation.getId(), attributes));
                     attributes.clear();

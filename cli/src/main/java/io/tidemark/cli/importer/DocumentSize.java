@@ -1,5 +1,6 @@
 package io.tidemark.cli.importer;
 
+import io.tidemark.api.AttributePatches;
 import io.tidemark.api.Limits;
 import io.tidemark.client.Document;
 import io.tidemark.client.Json;
@@ -21,6 +22,9 @@ final class DocumentSize {
 
     private static final int MIN_LAST_PART_CHARACTER_COUNT = 1024;
     private static final int NUMBER_CHARACTER_COUNT = 8;
+
+    /** The tags and lengths of a stored attribute, of its name and of its value. */
+    private static final int MAX_VALUE_OVERHEAD_BYTES = 18;
 
     private DocumentSize() {}
 
@@ -78,6 +82,33 @@ final class DocumentSize {
         return parts;
     }
 
+    /**
+     * Returns the index of the first of {@code parts} before which the marker must be removed, or their count if the last patch
+     * can remove it. That patch cannot if it is full or smaller than the marker, and the document is at a limit.
+     */
+    static int findFirstUnmarkedIndex(Document document, List<Map<String, Object>> parts) {
+        int index = parts.size() - 1;
+        while (index > 1 && isSmallPart(parts.get(index))) {
+            index--;
+        }
+        boolean canLastPatchRemoveMarker = index == parts.size() - 1 && !isOversizedPart(parts.getLast());
+        return canLastPatchRemoveMarker || hasRoomForMarker(document.attributes()) ? parts.size() : index;
+    }
+
+    /** Overestimates the stored size. */
+    private static boolean hasRoomForMarker(Map<String, Object> attributes) {
+        long valueCount = attributes.values().stream()
+                .mapToLong(value -> 1L + countElements(value))
+                .sum();
+        long sizeBytes = Json.MAPPER.writeValueAsBytes(attributes).length + valueCount * MAX_VALUE_OVERHEAD_BYTES;
+        return valueCount < AttributePatches.MAX_PATCHED_VALUE_COUNT
+                && sizeBytes + MIN_LAST_PART_CHARACTER_COUNT <= AttributePatches.MAX_PATCHED_ATTRIBUTE_BYTES;
+    }
+
+    private static boolean isSmallPart(Map<String, Object> part) {
+        return part.entrySet().stream().mapToLong(DocumentSize::countCharacters).sum() < MIN_LAST_PART_CHARACTER_COUNT;
+    }
+
     /** Before a last part that is smaller than the marker, the document with its marker could exceed the size limit. */
     private static void extendLastPart(List<Map<String, Object>> parts) {
         if (parts.size() < 2) {
@@ -85,10 +116,7 @@ final class DocumentSize {
         }
         Map<String, Object> previousPart = parts.get(parts.size() - 2);
         for (String name : List.copyOf(previousPart.keySet()).reversed()) {
-            if (parts.getLast().entrySet().stream()
-                            .mapToLong(DocumentSize::countCharacters)
-                            .sum()
-                    >= MIN_LAST_PART_CHARACTER_COUNT) {
+            if (!isSmallPart(parts.getLast())) {
                 return;
             }
             Map<String, Object> extendedPart = new LinkedHashMap<>(previousPart);

@@ -52,6 +52,11 @@ public record FeedColumns(
         return version;
     }
 
+    /** {@code value} must be a valid version. */
+    static boolean isDateVersion(JsonNode value) {
+        return value.isString() && !INTEGER.matcher(value.stringValue().strip()).matches();
+    }
+
     /**
      * Returns what {@link #parseVersion} drops of a date, or null if it has no fraction of a second. A short fraction counts,
      * because PostgreSQL, Go and Java omit trailing zeros.

@@ -19,6 +19,7 @@ public record Operation(
         boolean isDelete,
         String fileName,
         long lineNumber,
+        boolean hasDateVersion,
         @Nullable Integer versionNanos) {
     /** The order of the versioned rows of one id. A delete is above an upsert with the same date. */
     record Rank(long version, int nanos, boolean isDelete) {
@@ -32,7 +33,7 @@ public record Operation(
     }
 
     public Operation(Document document, boolean isDelete, String fileName, long lineNumber) {
-        this(document, isDelete, fileName, lineNumber, null);
+        this(document, isDelete, fileName, lineNumber, false, null);
     }
 
     String getId() {

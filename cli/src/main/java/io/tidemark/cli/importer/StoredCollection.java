@@ -1,16 +1,20 @@
 package io.tidemark.cli.importer;
 
+import com.google.common.collect.Streams;
 import io.tidemark.api.Limits;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.ScanRequest;
+import io.tidemark.client.ScanResponse;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.VersionedDelete;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Reads the collection that an import writes. */
 public interface StoredCollection {
@@ -21,6 +25,15 @@ public interface StoredCollection {
 
     /** Reads the whole collection, because only a scan returns the versions of deleted ids. */
     void scanDeletes(Consumer<VersionedDelete> sink);
+
+    /** Lazily reads the versions of the documents and deletes, in an unspecified order. A document without one gives 0. */
+    Stream<Long> scanVersions();
+
+    static Stream<Long> listVersions(List<StoredDocument> documents, List<VersionedDelete> deletes) {
+        return Stream.concat(
+                documents.stream().map(document -> Objects.requireNonNullElse(document.version(), 0L)),
+                deletes.stream().map(VersionedDelete::version));
+    }
 
     /** Returns the live documents of {@code operations} by id. */
     default Map<String, StoredDocument> getDocumentsById(
@@ -49,8 +62,17 @@ public interface StoredCollection {
 
         @Override
         public void scanDeletes(Consumer<VersionedDelete> sink) {
-            client.scanPages(name, ScanRequest.DEFAULT.withMinTs(getLatestTs()).withTimeoutMs(Limits.MAX_TIMEOUT_MS))
-                    .forEach(page -> page.deletes().forEach(sink));
+            scanPages().forEach(page -> page.deletes().forEach(sink));
+        }
+
+        @Override
+        public Stream<Long> scanVersions() {
+            return Streams.stream(scanPages()).flatMap(page -> listVersions(page.documents(), page.deletes()));
+        }
+
+        private Iterable<ScanResponse> scanPages() {
+            return client.scanPages(
+                    name, ScanRequest.DEFAULT.withMinTs(getLatestTs()).withTimeoutMs(Limits.MAX_TIMEOUT_MS));
         }
     }
 }

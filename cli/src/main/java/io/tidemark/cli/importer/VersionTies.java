@@ -1,6 +1,9 @@
 package io.tidemark.cli.importer;
 
+import com.google.common.base.Suppliers;
 import io.tidemark.client.StoredDocument;
+import io.tidemark.client.VersionedDelete;
+import io.tidemark.client.WriteRequest;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 final class VersionTies {
     /** Forgetting a row can cause a refusal, but never a wrong result. */
     private static final int MAX_REMEMBERED_COUNT = 200_000;
+
+    private static final int VERSION_SAMPLE_SIZE = 1_000;
+
+    /** Its version shows a later import that the collection's dates have fractions, if no row's version does. */
+    private static final VersionedDelete PRECISION_RECORD = new VersionedDelete("_tidemark_import_finer_dates", 1);
 
     /** @param isConfirmed false while the id is known to be deleted, but not at which version */
     private record Tie(Operation.Rank rank, String location, InputPosition batchStart, boolean isConfirmed) {}
@@ -38,13 +47,42 @@ final class VersionTies {
     /** Once set, a date without a fraction is exact: its source omits a fraction of zero. */
     private volatile boolean hasFinerDates;
 
+    /** As {@link #hasFinerDates}, for a sample of the collection's versions. */
+    private final Supplier<Boolean> hasStoredFractions;
+
+    private volatile boolean hasCommittedFraction;
+
     VersionTies(StoredCollection collection) {
         this.collection = collection;
+        hasStoredFractions = Suppliers.memoize(
+                () -> collection.scanVersions().limit(VERSION_SAMPLE_SIZE).anyMatch(VersionTies::hasFraction));
+    }
+
+    private static boolean hasFraction(@Nullable Long versionMs) {
+        return versionMs != null && versionMs % 1_000 != 0;
+    }
+
+    private static boolean containsFraction(List<Operation> operations) {
+        return operations.stream()
+                .anyMatch(operation -> hasFraction(operation.document().version()));
+    }
+
+    /** Returns the write that must precede {@code operations} if their finer dates would all be stored as whole seconds. */
+    Optional<WriteRequest> createPrecisionRequest(List<Operation> operations) {
+        return hasCommittedFraction
+                        || containsFraction(operations)
+                        || operations.stream().noneMatch(VersionTies::hasFinerDate)
+                ? Optional.empty()
+                : Optional.of(WriteRequest.ofDeletes(List.of()).plusVersionedDeletes(List.of(PRECISION_RECORD)));
+    }
+
+    private static boolean hasFinerDate(Operation operation) {
+        return Objects.requireNonNullElse(operation.versionNanos(), 0) > 0;
     }
 
     /** Must precede the batch of {@code operation}. */
     void recordPrecision(Operation operation) {
-        if (Objects.requireNonNullElse(operation.versionNanos(), 0) > 0) {
+        if (hasFinerDate(operation)) {
             hasFinerDates = true;
         }
     }
@@ -53,11 +91,15 @@ final class VersionTies {
         return operation.versionNanos() != null || hasFinerDates;
     }
 
+    private boolean mayHaveExactDate(Operation operation) {
+        return operation.hasDateVersion() || hasFinerDates;
+    }
+
     /** Returns the batch's operations without the deletes that could remove a later change of their millisecond. */
     List<Operation> selectSafeOperations(Batch batch) {
         Map<String, StoredDocument> storedById = collection.getDocumentsById(
                 batch.listOperations().stream()
-                        .filter(operation -> operation.isDelete() && hasExactDate(operation))
+                        .filter(operation -> operation.isDelete() && mayHaveExactDate(operation))
                         .toList(),
                 request -> request.withMinTs(collection.getLatestTs()).withFields(List.of()));
         return batch.listOperations().stream()
@@ -80,7 +122,7 @@ final class VersionTies {
                 return true;
             }
         }
-        if (delete.hasVersionOf(stored)) {
+        if (delete.hasVersionOf(stored) && (hasExactDate(delete) || hasStoredFractions.get())) {
             addTie(delete.getId(), new Tie(rank, delete.formatLocation(), batch.getStart(), true));
             return false;
         }
@@ -89,6 +131,9 @@ final class VersionTies {
 
     /** @param versionsById the versions of the live documents at {@code commitTs} */
     void addCommit(Batch batch, List<Operation> operations, long commitTs, Map<String, StoredDocument> versionsById) {
+        if (containsFraction(operations)) {
+            hasCommittedFraction = true;
+        }
         Map<String, StoredDocument> contentsById = collection.getDocumentsById(
                 operations.stream()
                         .filter(operation -> {
@@ -121,7 +166,7 @@ final class VersionTies {
         if (tie != null && rank != null && !tie.rank().isAbove(rank)) {
             ties.remove(operation.getId());
         }
-        if (rank != null && hasExactDate(operation)) {
+        if (rank != null && mayHaveExactDate(operation)) {
             Operation.Rank previousRank = storedRanks.get(operation.getId());
             if (!isContentMatch) {
                 contentMatchedIds.remove(operation.getId());

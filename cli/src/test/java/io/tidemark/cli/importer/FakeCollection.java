@@ -7,6 +7,7 @@ import io.tidemark.client.WriteRequest;
 import io.tidemark.verifier.reference.WriteResolver;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A collection with the reference's write semantics. Every read sees the latest write. */
 final class FakeCollection implements StoredCollection {
@@ -36,6 +37,11 @@ final class FakeCollection implements StoredCollection {
     @Override
     public synchronized long getLatestTs() {
         return lastCommitTs;
+    }
+
+    @Override
+    public synchronized Stream<Long> scanVersions() {
+        return StoredCollection.listVersions(reference.listDocuments(), reference.listVersionedDeletes());
     }
 
     @Override

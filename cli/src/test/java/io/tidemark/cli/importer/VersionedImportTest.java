@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -96,8 +97,49 @@ class VersionedImportTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "clients/import_older_delete_wins", message = "Expecting code to raise a throwable")
+    void deleteWithoutAFractionAppliesAfterItsOwnUpsertAmongFinerDates() {
+        importRows(1, "2026-03-04 10:00:07.123456+00,b,other,false\n");
+        importRows(1, "2026-03-04 10:00:00+00,a,stored,false\n", "2026-03-04 10:00:00+00,a,,true\n");
+
+        assertThat(listTexts()).containsExactly("other");
+    }
+
+    @Test
+    void deleteWithAnIntegerVersionAppliesAtTheStoredVersion() {
+        importRows(1, "5000,a,stored,false\n", "5001,b,other,false\n");
+        importRows(1, "5000,a,,true\n");
+
+        assertThat(listTexts()).containsExactly("other");
+    }
+
+    @Test
+    void anotherVersionWithAFractionReplacesThePrecisionRecord() {
+        importRows(
+                10, "2026-03-04 10:00:00.000456+00,a,stored,false\n", "2026-03-04 10:00:07.123456+00,b,other,false\n");
+
+        assertThat(collection.scanVersions()).hasSize(2);
+        assertThatThrownBy(() -> importRows(1, "2026-03-04 10:00:00+00,a,,true\n"))
+                .hasMessageContaining("same millisecond");
+    }
+
+    @Test
     void olderDeleteWithoutAFractionFails() {
+        checkOlderDeleteWithoutAFraction();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "clients/import_older_delete_wins", message = "Expecting code to raise a throwable")
+    void olderDeleteWithoutAFractionFailsAmongManyDatesInWholeSeconds() {
+        importRows(
+                1000,
+                IntStream.range(0, 1000)
+                        .mapToObj(index -> "2026-03-04 09:00:00+00," + index + ",other,false\n")
+                        .toArray(String[]::new));
+
+        checkOlderDeleteWithoutAFraction();
+    }
+
+    private void checkOlderDeleteWithoutAFraction() {
         importRows(1, "2026-03-04 10:00:00.000456+00,a,stored,false\n");
 
         assertThatThrownBy(() -> importRows(1, "2026-03-04 10:00:00+00,a,,true\n"))
@@ -289,8 +331,23 @@ class VersionedImportTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "clients/import_marker_at_both_limits", message = "the restored attribute names")
     void restoresADocumentAtTheSizeLimitWhoseLastLargeAttributeFillsARequest() {
         checkLargestDocument((16 << 20) - 60);
+    }
+
+    @Test
+    void repeatedImportCompletesOrRefusesADocumentWithoutRoomForTheMarker() {
+        Map<String, Object> attributes = new LinkedHashMap<>();
+        attributes.put("a", "x".repeat(4 << 20));
+        attributes.put("b", "x".repeat((16 << 20) - 60));
+        Document document = new Document("a", "", attributes).withVersion(5L);
+        interruptImport(document, 2);
+        importDocument(document);
+        importDocument(document);
+        assertThat(collection.listDocuments().getFirst().attributes().keySet()).containsExactly("a", "b");
+
+        collection = new FakeCollection();
+        interruptImport(document, 3);
+        assertThatThrownBy(() -> importDocument(document)).hasMessageContaining("lacks some of its last attributes");
     }
 }

@@ -12,6 +12,17 @@ class histograms showed 238 queued tasks and 57 heads, and the live heap had rea
 
 **Test.** `PartitionIndexTest.stalledUnmapExecutorRetainsNoSealedHead`. **Cost.** With a full queue, a query or the log's thread waits for an unmap.
 
-**Open.** `delta-backlog` still fails `fixed_heap`, which allows 64 MiB of growth. The largest live heap went from 58 to at most 144 MiB, and from 54 to 127 MiB, over 10 million
-rows; and from 44 to 137 MiB over 5 million. Two thirds of it were byte arrays. The peak did not follow the row count, and the heads of 8 partitions may take 192 MiB,
-so they are the suspect. That is not confirmed, and no test in the build shows it.
+## A second cause
+
+**Symptom.** `delta-backlog` still failed `fixed_heap`, which allows 64 MiB of growth. The largest live heap went from 58 to 144 MiB over 10 million rows.
+
+**Cause.** The heads were suspected, wrongly. In three heap dumps, the threads' caches of [verified blocks](k13-open-file-damage.md) took 44, 48 and 64 MiB, in up to 167
+threads. The pool that applies large writes starts a thread for each collection and partition with a backlog, and kept it for 60 s after its last task, with up to 1 MiB of blocks.
+
+**Fix.** Such a thread ends after 100 ms without a task. These are the scenario's samples in MiB, from one fill of 4 million rows each on 6 cores. The full size was not run again.
+
+| Before | 50 | 71 | 88 | 94 | 82 | 112 | 105 | 107 | 111 | 133 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| After | 42 | 49 | 73 | 64 | 69 | 59 | 54 | 62 | 59 | 53 |
+
+**Test.** `LargeWriteThreadTest`. **Cost.** More threads are started; the fill took 89 s in place of 87.

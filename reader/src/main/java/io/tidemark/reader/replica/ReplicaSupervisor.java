@@ -36,6 +36,7 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -62,6 +63,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
     /** A replaced segment keeps its disk blocks, mappings and native memory until it is unmapped. */
     private static final int MAX_PENDING_UNMAP_COUNT = 1024;
+
+    /** A bulk load starts a thread for each collection and partition, and each retains up to 1 MiB of cached blocks. */
+    private static final long LARGE_WRITE_KEEP_ALIVE_MS = 100;
 
     private final String nodeName;
     private final Role role;
@@ -97,8 +101,13 @@ public final class ReplicaSupervisor implements AutoCloseable {
             BackgroundThreads.createLongTaskFactory("reader-unmap-"),
             (task, _) -> task.run());
 
-    private final ExecutorService largeWriteExecutor =
-            Executors.newCachedThreadPool(BackgroundThreads.createLongTaskFactory("reader-large-write-"));
+    private final ExecutorService largeWriteExecutor = new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            LARGE_WRITE_KEEP_ALIVE_MS,
+            TimeUnit.MILLISECONDS,
+            new SynchronousQueue<>(),
+            BackgroundThreads.createLongTaskFactory("reader-large-write-"));
 
     private final SearchLoad searchLoad;
     private final BackgroundBudget budget;

@@ -78,6 +78,20 @@ final class DeltaBacklogScenario extends Scenario {
         testbed.client.setIndexingPaused(true);
         fillDeltas(testbed, verdict);
         testbed.mirror.applyRecordedWrites();
+        Traffic traffic;
+        try (ChangeFollower _ = new ChangeFollower(testbed.mirror, testbed.client, MIRRORED_COLLECTION)) {
+            traffic = runPhases(testbed, verdict);
+        }
+        Map<String, TrialReport> reports = traffic.finishReplay();
+        double backlogMs = computeReaderMsPerQuery(Objects.requireNonNull(reports.get("backlog")));
+        double mergedMs = computeReaderMsPerQuery(Objects.requireNonNull(reports.get("merged")));
+        verdict.putFigure("backlog_reader_cpu_ms_per_query", backlogMs);
+        verdict.putFigure("merged_reader_cpu_ms_per_query", mergedMs);
+        verdict.checkGate("cpu_ratio", backlogMs <= MAX_CPU_RATIO * mergedMs);
+    }
+
+    /** Returns when every request has ended. */
+    private Traffic runPhases(Testbed testbed, Verdict verdict) throws IOException {
         waitUntilReadersAreIdle(testbed.cluster);
         long deltaRowCount = testbed.client.getStatus().deltaRowCount();
         verdict.putFigure("delta_row_count", deltaRowCount);
@@ -94,12 +108,8 @@ final class DeltaBacklogScenario extends Scenario {
                 "merged",
                 EnumSet.of(Gate.QUERY_LATENCY, Gate.WRITE_ACKNOWLEDGMENT, Gate.STALENESS, Gate.STEADY_STATE),
                 () -> Testbed.waitFor(STEADY_DURATION));
-        Map<String, TrialReport> reports = traffic.finishReplay();
-        double backlogMs = computeReaderMsPerQuery(Objects.requireNonNull(reports.get("backlog")));
-        double mergedMs = computeReaderMsPerQuery(Objects.requireNonNull(reports.get("merged")));
-        verdict.putFigure("backlog_reader_cpu_ms_per_query", backlogMs);
-        verdict.putFigure("merged_reader_cpu_ms_per_query", mergedMs);
-        verdict.checkGate("cpu_ratio", backlogMs <= MAX_CPU_RATIO * mergedMs);
+        traffic.stopReplay();
+        return traffic;
     }
 
     /** A bulk load without queries: at the workload's own write rate, the fill would take many hours. */

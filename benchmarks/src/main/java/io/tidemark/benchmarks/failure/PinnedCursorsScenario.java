@@ -33,7 +33,6 @@ final class PinnedCursorsScenario extends Scenario {
     private static final double MAX_FINAL_DISK_SHARE = 0.8;
     private static final Duration RETENTION = Duration.ofSeconds(70);
     private static final Duration RESTART_INTERVAL = Duration.ofSeconds(30);
-    private static final Duration FEED_READ_INTERVAL = Duration.ofSeconds(1);
     private static final Duration DISK_SAMPLE_INTERVAL = Duration.ofSeconds(2);
     /** From the expiry of the last cursor until its files must be gone. */
     private static final Duration DELETION_DELAY = Duration.ofSeconds(30);
@@ -75,10 +74,11 @@ final class PinnedCursorsScenario extends Scenario {
         System.gc();
         traffic.startReplay(cursorRate, List.of());
         traffic.runPhase("paging", EnumSet.allOf(Gate.class), () -> {
-            try (BoundedExecutor tasks = new BoundedExecutor(3)) {
+            String collection = testbed.workload.readCollections().getFirst().collection();
+            try (ChangeFollower _ = new ChangeFollower(testbed.mirror, testbed.client, collection);
+                    BoundedExecutor tasks = new BoundedExecutor(2)) {
                 tasks.submitTask(() -> cursors.runCursors(openingDuration));
                 tasks.submitTask(() -> restartNodes(testbed.cluster, verdict));
-                tasks.submitTask(() -> followChanges(testbed, openingDuration.plus(CursorPool.CURSOR_DURATION)));
                 samples.addAll(sampleDisk(testbed, traffic, openingDuration.plus(CursorPool.CURSOR_DURATION)));
             }
         });
@@ -100,16 +100,6 @@ final class PinnedCursorsScenario extends Scenario {
             Testbed.waitFor(RESTART_INTERVAL);
             verdict.printProgress("restarting " + name);
             cluster.restartNode(name);
-        }
-    }
-
-    /** The feed settles the writes of a killed broker, and the log does not keep it until the end of the run. */
-    private static void followChanges(Testbed testbed, Duration duration) {
-        String collection = testbed.workload.readCollections().getFirst().collection();
-        long endNanos = System.nanoTime() + duration.toNanos();
-        while (System.nanoTime() - endNanos < 0) {
-            testbed.mirror.copyChanges(collection, testbed.client.getStatus().watermarkTs());
-            Testbed.waitFor(FEED_READ_INTERVAL);
         }
     }
 

@@ -32,6 +32,11 @@ final class ReadQueueSimulation {
         long busyUntilNanos;
         boolean reportsSharedDelay;
 
+        /** If positive, the server runs all waiting reads as one batch, which takes this much additional time. */
+        long batchOverheadNanos;
+
+        private final List<SimulatedRead> nextBatch = new ArrayList<>();
+
         /** The results of the other readers that each read needs. */
         List<ReaderResponse> otherResults = List.of();
 
@@ -62,6 +67,16 @@ final class ReadQueueSimulation {
         return outcomes;
     }
 
+    /** Schedules evenly spaced reads of collection 1 that wait for a replica, and all reach the queue at {@code endMs}. */
+    void addOutageLoad(ReadQueue queue, SimulatedServer server, int rate, int startMs, int endMs) {
+        for (long time = startMs * MS; time < endMs * MS; time += 1_000 * MS / rate) {
+            scheduleEvent(
+                    time,
+                    () -> scheduleEvent(
+                            endMs * MS, new SimulatedRead(queue, server, 1, new ArrayList<>(), endMs * MS)::offerRead));
+        }
+    }
+
     void scheduleEvent(long timeNanos, Runnable action) {
         events.add(new Event(timeNanos, action));
     }
@@ -79,12 +94,18 @@ final class ReadQueueSimulation {
         private final List<Outcome> outcomes;
         private final long arrivalNanos = nowNanos;
         private final ReadTicket ticket;
+        private long sentNanos;
 
         SimulatedRead(ReadQueue queue, SimulatedServer server, long collectionId, List<Outcome> outcomes) {
+            this(queue, server, collectionId, outcomes, nowNanos);
+        }
+
+        SimulatedRead(
+                ReadQueue queue, SimulatedServer server, long collectionId, List<Outcome> outcomes, long offerNanos) {
             this.queue = queue;
             this.server = server;
             this.outcomes = outcomes;
-            ticket = new ReadTicket(collectionId, new Deadline(nowNanos, 1_000), nowNanos, this::handleState);
+            ticket = new ReadTicket(collectionId, new Deadline(nowNanos, 1_000), offerNanos, this::handleState);
         }
 
         void offerRead() {
@@ -112,8 +133,27 @@ final class ReadQueueSimulation {
         }
 
         private void sendRead() {
+            sentNanos = nowNanos;
             long waitNanos = Math.max(0, server.busyUntilNanos - nowNanos);
-            server.busyUntilNanos = nowNanos + waitNanos + 1_000 * MS / server.readsPerSecond;
+            if (server.batchOverheadNanos == 0) {
+                server.busyUntilNanos = nowNanos + waitNanos + 1_000 * MS / server.readsPerSecond;
+                scheduleResponse(waitNanos);
+                return;
+            }
+            if (server.nextBatch.isEmpty()) {
+                scheduleEvent(nowNanos + waitNanos, this::runBatch);
+            }
+            server.nextBatch.add(this);
+        }
+
+        private void runBatch() {
+            server.busyUntilNanos =
+                    nowNanos + server.batchOverheadNanos + 1_000 * MS * server.nextBatch.size() / server.readsPerSecond;
+            server.nextBatch.forEach(read -> read.scheduleResponse(nowNanos - read.sentNanos));
+            server.nextBatch.clear();
+        }
+
+        private void scheduleResponse(long waitNanos) {
             scheduleEvent(server.busyUntilNanos + server.roundTripNanos, () -> {
                 server.delay.recordWait(waitNanos, nowNanos);
                 int delayMs = (int) (server.delay.computeSustainedNanos(waitNanos) / MS);

@@ -10,6 +10,7 @@ import io.tidemark.broker.admission.ReadQueueSimulation.Outcome;
 import io.tidemark.broker.admission.ReadQueueSimulation.SimulatedServer;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.QueueDelay;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** All times are virtual. */
 class ReadQueueTest {
     private static final int CAPACITY = 2_000;
+    private static final String REFUSALS_AFTER_SURGE = "refusals 5 to 10 s after the surge";
 
     private final ReadQueueSimulation simulation = new ReadQueueSimulation();
     private final ReadQueue queue = new ReadQueue(0);
@@ -153,6 +155,46 @@ class ReadQueueTest {
         List<Outcome> outcomes = addLoad(CAPACITY * 9 / 10, 3_000, 6_000);
         simulation.runEvents();
         assertThat(outcomes).filteredOn(outcome -> outcome.arrivalMs() > 3_200).allMatch(Outcome::isAnswered);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "availability/k66_shedding_sustains_itself", message = REFUSALS_AFTER_SURGE)
+    void theSharedWindowStopsSheddingWhenSmallBatchesCostCapacity() {
+        server.reportsSharedDelay = true;
+        checkRefusalsEndAfterSurge(() -> simulation.random.nextInt(5_000), 12);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "availability/k67_refusals_below_saturation", message = REFUSALS_AFTER_SURGE)
+    void aCollectionStopsSheddingWhenSmallBatchesCostCapacity() {
+        checkRefusalsEndAfterSurge(() -> 1, 5);
+    }
+
+    /** The load is the same before and after the surge. */
+    private void checkRefusalsEndAfterSurge(LongSupplier collectionIds, int batchOverheadMs) {
+        server.batchOverheadNanos = batchOverheadMs * MS;
+        int rate = CAPACITY * 8 / 10;
+        List<Outcome> before = simulation.addLoad(queue, server, collectionIds, rate, 0, 5_000);
+        simulation.addLoad(queue, server, collectionIds, rate, 5_000, 12_000);
+        simulation.addLoad(queue, server, collectionIds, 2 * CAPACITY, 6_000, 7_000);
+        List<Outcome> after = simulation.addLoad(queue, server, collectionIds, rate, 12_000, 17_000);
+        simulation.runEvents();
+        assertThat(countRefusals(before)).as("refusals before the surge").isZero();
+        assertThat(countRefusals(after))
+                .as("%s, of %d reads", REFUSALS_AFTER_SURGE, after.size())
+                .isZero();
+    }
+
+    /** The refusal of a read that arrived after an outage names no partition. */
+    @Test
+    @ExpectedFailure(bug = "availability/k41_unnamed_refusals", message = "refusals after the outage")
+    void readsThatWaitedForAFrozenPartitionRefuseNoLaterRead() {
+        int rate = CAPACITY * 7 / 10;
+        addLoad(rate, 0, 2_000);
+        simulation.addOutageLoad(queue, server, rate, 11_000, 12_000);
+        List<Outcome> outcomes = addLoad(rate, 12_001, 15_000);
+        simulation.runEvents();
+        assertThat(countRefusals(outcomes)).as("refusals after the outage").isZero();
     }
 
     /** Each of 400 readers stalls once in 2 s, so every read meets several stalls. Only one reader is ever overloaded. */

@@ -2,6 +2,7 @@ package io.tidemark.clustertests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.ClientOptions;
@@ -10,6 +11,7 @@ import io.tidemark.client.Hit;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -35,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class AvailabilityTest {
     private static final String FAILED_REQUESTS = "requests that failed below the capacity";
+    private static final String LATE_SEARCHES = "searches that were refused or late during the fault";
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final Duration REQUEST_DELAY = Duration.ofMillis(100);
 
@@ -160,6 +163,49 @@ class AvailabilityTest {
         }
     }
 
+    /** The readers still share one core, so the load does not depend on the machine's core count. */
+    @Test
+    @Order(6)
+    @EnabledOnOs(OS.LINUX)
+    @ExpectedFailure(bug = "availability/k39_drain_refuses_searches", message = LATE_SEARCHES, intermittent = true)
+    void aDrainDelaysNoSearchAtSevenTenthsOfTheCapacity() {
+        retryingClient.setIndexingPaused(true);
+        IntStream.range(20, 25).forEach(AvailabilityTest::writeTickets);
+        checkSearchesNearCapacity(SEARCH, () -> retryingClient.setIndexingPaused(false));
+    }
+
+    /** One reader of each lane starts, as in a rolling restart. Both are down before, so no replica is lost. */
+    @Test
+    @Order(7)
+    @EnabledOnOs(OS.LINUX)
+    @ExpectedFailure(bug = "availability/k40_restart_refuses_pages", message = LATE_SEARCHES, intermittent = true)
+    void aRestartDelaysNoPageAtSevenTenthsOfTheCapacity() throws IOException {
+        String core = readFirstCore();
+        String cursor =
+                retryingClient.search("tickets", SEARCH.withTimeoutMs(30_000)).nextCursor();
+        assertThat(cursor).isNotNull();
+        checkSearchesNearCapacity(
+                SEARCH.withCursor(cursor),
+                () -> List.of("keyword-reader-1", "vector-reader-1")
+                        .forEach(name -> cluster.restartNodeOnCpus(name, core)));
+    }
+
+    private static void checkSearchesNearCapacity(SearchRequest search, Runnable fault) {
+        try (TidemarkClient client = new TidemarkClient(listFirstBroker(), ClientOptions.NO_RETRIES)) {
+            OpenLoopLoad load = new OpenLoopLoad(() -> client.search("tickets", search));
+            double rate = 0.7 * load.measureCapacity(Duration.ofSeconds(3));
+            OpenLoopLoad.Result before = load.sendRequests(rate, Duration.ofSeconds(3));
+            fault.run();
+            OpenLoopLoad.Result during = load.sendRequests(rate, Duration.ofSeconds(6));
+            for (int trial = 1; trial < 3 && during.meetsLatencyGate(); trial++) {
+                during = load.sendRequests(rate, Duration.ofSeconds(6));
+            }
+            System.out.printf("At %.0f searches/s: %s before the fault, %s during it%n", rate, before, during);
+            assumeTrue(before.meetsLatencyGate(), "The load fails the gate without the fault");
+            assertThat(during).as(LATE_SEARCHES).matches(OpenLoopLoad.Result::meetsLatencyGate);
+        }
+    }
+
     /** Runs {@code faults} while searches of one collection and writes to another go to {@code brokers}. */
     private static void checkRequests(List<URI> brokers, Consumer<RequestLoad> faults) {
         SearchRequest search = SEARCH.withMinTs(writeTickets(0));
@@ -208,9 +254,12 @@ class AvailabilityTest {
         names.forEach(cluster::restartNode);
     }
 
+    private static String readFirstCore() throws IOException {
+        return Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*Cpus_allowed_list:\\s*(\\d+).*", "$1");
+    }
+
     private static void confineToOneCore(List<String> names) throws IOException {
-        String core =
-                Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*Cpus_allowed_list:\\s*(\\d+).*", "$1");
+        String core = readFirstCore();
         for (String name : names) {
             ProcessBuilder taskset = new ProcessBuilder(
                             "taskset",

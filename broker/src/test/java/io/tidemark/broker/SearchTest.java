@@ -3,9 +3,12 @@ package io.tidemark.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.query.merge.ResultMerger;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -165,6 +168,17 @@ class SearchTest extends BrokerFixture {
         controller.gcHorizonTs = nowTs;
         sendSearch(Map.of("cursor", pinnedCursor)).requireError(410, "cursor_expired");
         sendSearch(Map.of("snapshot_ts", nowTs - 1)).requireError(410, "snapshot_expired");
+    }
+
+    @Test
+    void refusesAsRetryableIfALossEndsTheSnapshotThatTheBrokerSelected() {
+        TidemarkException expiry = new TidemarkException(ErrorCode.SNAPSHOT_EXPIRED, "A loss was accepted");
+        keywordReaders.forEach(reader -> reader.interceptor = (_, _) -> ResultMerger.createFailure(expiry));
+        long latestTs = controller.getLatestCut().getTs();
+
+        sendSearch(Map.of("snapshot_ts", latestTs)).requireError(410, "snapshot_expired");
+        sendSearch(Map.of("min_ts", latestTs)).requireError(503, "unavailable");
+        assertThat(sendSearch(Map.of()).requireError(503, "unavailable")).contains("A loss was accepted");
     }
 
     @Test

@@ -55,6 +55,12 @@ final class PendingQuery {
         if (hasFailed(result, ErrorCode.PAYLOAD_TOO_LARGE)) {
             result = awaitLargeResult();
         }
+        if (hasFailed(result, ErrorCode.SNAPSHOT_EXPIRED) && !read.isSnapshotExact()) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "The snapshot that this broker selected has ended, so retry: "
+                            + result.getFailure().getMessage());
+        }
         if (result.hasFailure()) {
             throw read.addOutages(new TidemarkException(
                     ErrorCode.parseWireName(result.getFailure().getCode()),

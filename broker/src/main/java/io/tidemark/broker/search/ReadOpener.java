@@ -102,7 +102,14 @@ public final class ReadOpener {
             context.stages().recordDuration(Stage.SNAPSHOT, selectedNanos - startNanos);
             Permit permit = acquirePermit(collection.getId(), partitions, deadline);
             context.stages().recordDuration(Stage.ADMISSION, System.nanoTime() - selectedNanos);
-            return new SnapshotRead(context, collection, partitions, snapshotTs, deadline, permit);
+            return new SnapshotRead(
+                    context,
+                    collection,
+                    partitions,
+                    snapshotTs,
+                    snapshot.exactTs().isPresent(),
+                    deadline,
+                    permit);
         }
     }
 

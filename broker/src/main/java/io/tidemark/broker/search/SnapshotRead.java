@@ -43,6 +43,7 @@ final class SnapshotRead implements AutoCloseable {
     private final Collection collection;
     private final BitSet partitions;
     private final long snapshotTs;
+    private final boolean isSnapshotExact;
     private final Deadline deadline;
     private final Permit permit;
     private final ResponseSizeLimit sizeLimit;
@@ -53,12 +54,14 @@ final class SnapshotRead implements AutoCloseable {
             Collection collection,
             BitSet partitions,
             long snapshotTs,
+            boolean isSnapshotExact,
             Deadline deadline,
             Permit permit) {
         this.context = context;
         this.collection = collection;
         this.partitions = partitions;
         this.snapshotTs = snapshotTs;
+        this.isSnapshotExact = isSnapshotExact;
         this.deadline = deadline;
         this.permit = permit;
         sizeLimit = new ResponseSizeLimit(context.largeResponsePermits, collection.getId());
@@ -78,6 +81,11 @@ final class SnapshotRead implements AutoCloseable {
 
     long getSnapshotTs() {
         return snapshotTs;
+    }
+
+    /** Returns false if the broker selected the snapshot. */
+    boolean isSnapshotExact() {
+        return isSnapshotExact;
     }
 
     Deadline getDeadline() {

@@ -1,4 +1,4 @@
-# A second return to a backup with slow clocks does not release the nodes (open)
+# A second return to a backup with slow clocks did not release the nodes
 
 **Found by** the independent tester of the restore fixes.
 
@@ -11,6 +11,13 @@ have recorded, so those nodes see a rollback to before it.
 **Failed attempt.** We let a node accept any confirmation that differs from its recorded one. That releases the reader. But it also accepts controllers that were rolled
 back to an earlier confirmation, which silently loses writes: `RollbackGuardTest.aRollbackToAnEarlierConfirmationIsRefused` fails with it.
 
-**Not tried.** The waiting nodes could report their recorded confirmations, so that the indexer exceeds them. That misses a node that starts after the indexer.
+**Fix.** The controllers record the timestamp of a confirmation. Controllers that start on old disks begin a new epoch, so a confirmation in the current
+epoch followed every rollback. A waiting node that finds one raises the version above its own, which also releases the nodes that start later.
 
-**Test.** `RollbackGuardTest.anEmptyIndexerWithASlowClockConfirmsASecondReturnToABackup`, an expected failure.
+**Cost.** One field in the epoch history, and one command per such node.
+
+**Open.** A node still waits if the controllers elect a leader between the indexer's start and that of the first node with the higher version. After a restart of
+the controllers, it cannot tell this from a rollback to a copy of an earlier return. Starting the node on an empty disk, as its message says, ends the wait.
+
+**Test.** `RollbackGuardTest.anEmptyIndexerWithASlowClockConfirmsASecondReturnToABackup`. The open case is
+`aConfirmationWithASlowClockReleasesANodeAfterARestartOfTheControllers`, an expected failure.

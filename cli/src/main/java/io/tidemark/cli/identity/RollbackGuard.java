@@ -101,6 +101,11 @@ public final class RollbackGuard implements AutoCloseable {
                 // The view may be that of a deposed leader.
                 controller.requestFreshCut().get();
             }
+            if (lacksRecordedWrite() && !isStoreAhead && isRestoreConfirmedInCurrentEpoch()) {
+                // The indexer's clock was behind. The higher version also releases nodes that start in a later epoch.
+                confirmRestore(recordedPosition.getRestoreVersion() + 1);
+                controller.requestFreshCut().get();
+            }
             if (!lacksRecordedWrite() && !isStoreAhead) {
                 skipAbandonedRange(observed);
                 isDiskAhead = false;
@@ -152,6 +157,19 @@ public final class RollbackGuard implements AutoCloseable {
                 && history.getRestoreVersion() <= recordedPosition.getRestoreVersion();
     }
 
+    /** Controllers on old copies of their disks begin an epoch, so such a confirmation followed every rollback. */
+    private boolean isRestoreConfirmedInCurrentEpoch() {
+        EpochHistory history = view.getEpochHistory();
+        return history.getRestoreTs() > history.getEpochsList().getLast().getAfterTs();
+    }
+
+    private void confirmRestore(long minVersion) throws ExecutionException, InterruptedException {
+        controller
+                .submitCommand(
+                        Command.newBuilder().setConfirmRestore(minVersion).build())
+                .get();
+    }
+
     private void repeatStoreCheck() {
         boolean needsStore = !Collections.disjoint(config.roles(), STORE_ROLES);
         try {
@@ -183,12 +201,7 @@ public final class RollbackGuard implements AutoCloseable {
                 if (config.roles().contains(Role.INDEXER)
                         && CatalogBackups.listKeys(store).isEmpty()) {
                     long unixTimeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-                    controller
-                            .submitCommand(Command.newBuilder()
-                                    .setConfirmRestore(Math.max(
-                                            unixTimeMicros, file.readPosition().getRestoreVersion() + 1))
-                                    .build())
-                            .get();
+                    confirmRestore(Math.max(unixTimeMicros, file.readPosition().getRestoreVersion() + 1));
                 }
             }
             return true;

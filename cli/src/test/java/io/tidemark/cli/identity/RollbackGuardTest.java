@@ -167,16 +167,29 @@ class RollbackGuardTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "slow_clock_restore_not_confirmed", message = "the start of the reader")
     void anEmptyIndexerWithASlowClockConfirmsASecondReturnToABackup() throws Exception {
+        confirmSecondRestoreWithSlowClock();
+
+        assertThat(tryStartReader()).as("the start of the reader").isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "slow_clock_restore_not_confirmed", message = "the start of the reader")
+    void aConfirmationWithASlowClockReleasesANodeAfterARestartOfTheControllers() throws Exception {
+        confirmSecondRestoreWithSlowClock();
+        stopCluster();
+        startController();
+
+        assertThat(tryStartReader()).as("the start of the reader").isTrue();
+    }
+
+    private void confirmSecondRestoreWithSlowClock() throws Exception {
         confirmRestore(Duration.ofHours(1));
         recordWrite(Role.KEYWORD_READER);
         closeResources(nodeResources);
         restoreController();
 
         startGuard(Role.INDEXER, connectNode(Role.INDEXER));
-
-        assertThat(tryStartReader()).as("the start of the reader").isTrue();
     }
 
     @Test

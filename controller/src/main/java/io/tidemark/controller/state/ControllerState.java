@@ -312,7 +312,7 @@ public final class ControllerState {
                 changes.setObjectStore(result.getObjectStore());
             }
             case REVOKE_BATCHES -> cutLog.revokeBatches(command.getRevokeBatches());
-            case CONFIRM_RESTORE -> epochs.confirmRestore(command.getConfirmRestore(), changes);
+            case CONFIRM_RESTORE -> epochs.confirmRestore(command.getConfirmRestore(), ts, changes);
             case REPORT_ABANDONED_RANGE -> epochs.addAbandonedRange(command.getReportAbandonedRange(), changes);
             case BEGIN_ATTEMPT ->
                 result.setAttemptId(

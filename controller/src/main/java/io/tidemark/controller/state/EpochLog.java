@@ -53,9 +53,10 @@ final class EpochLog {
     }
 
     /** Unix time orders two restores of one backup, which a counter would not. */
-    void confirmRestore(long unixTimeMicros, ViewUpdate.Builder changes) {
+    void confirmRestore(long unixTimeMicros, long ts, ViewUpdate.Builder changes) {
         history = history.toBuilder()
                 .setRestoreVersion(Math.max(unixTimeMicros, history.getRestoreVersion() + 1))
+                .setRestoreTs(ts)
                 .build();
         changes.setEpochHistory(history);
     }

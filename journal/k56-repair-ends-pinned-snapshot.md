@@ -15,9 +15,9 @@ They are those of its input, except in snapshots that the loss has ended, so the
 rebuilt too. Only if ended rows have no source are the live rows rebuilt alone, which ends the snapshots from that segment's start until the loss. The tests are
 `AcceptedLossTest.keepsAnUnaffectedSnapshotThroughARestoreAfterALoss` and `keepsTheSnapshotsOfAnotherCollectionThroughARestoreAfterALoss`.
 
-**Open.** That rebuild without the ended rows needs no acceptance, and also ends snapshots of collections that the loss did not change.
-`AcceptedLossTest.repairEndsNoSnapshotWhoseEndedRowsHaveNoSource` is expected to fail. Its history segment is a merge of inputs from before and after a loss,
-and the restored copy lacks a file of the earlier one. Listing the segment as lost was not tried: its later snapshots, which the repair keeps, would be refused too.
+**That rebuild without the ended rows** needed no acceptance, and ended the snapshots of all collections. The history segment is now listed as lost, so an operator
+can still supply its source. An acceptance then keeps its snapshots after the earlier loss, and ends only those of its own collections. The cost is that all
+its snapshots are refused until then. The test is `AcceptedLossTest.repairEndsNoSnapshotWhoseEndedRowsHaveNoSource`.
 
 **Test.** `HistoryRepairTest.keepsTheHistorySegmentOfARebuiltMerge`, `AcceptedLossTest.endsOnlyTheSnapshotsThatTheLossChanges` and
 `LostSegmentTest.refusesOnlyTheSnapshotsThatAnAcceptedLossHasEnded`.

@@ -14,8 +14,9 @@ segments in one edit. Garbage collection keeps earlier backups and their segment
 
 **Cost.** That repair reads the whole partition. It needs the copy's `catalog-*`.
 
-**Open.** It is not tried in a partition with an accepted loss, because the rows that the loss removed would count as missing history. The history segment is
-then listed as lost, even if the loss was in another collection. `AcceptedLossTest.completesACopyFromBeforeAnUpgradeInAPartitionWithALoss` is expected to fail.
+**In a partition with an accepted loss** it was not tried at first, because the rows that the loss removed would count as missing history. A backup from after the
+partition's last loss lacks those rows, so it is now used: `AcceptedLossTest.completesACopyFromBeforeAnUpgradeInAPartitionWithALoss`. If the copy precedes
+both the upgrade and a loss, such a history segment is still listed as lost.
 
 **Test.** `HistoryRepairTest.completesACopyFromBeforeAnUpgrade`, `completesACopyFromBeforeAnUpgradeAfterAMergeThatLeftOnlyHistory` and
 `completesACopyAfterAMergeOfHistorySegments`.

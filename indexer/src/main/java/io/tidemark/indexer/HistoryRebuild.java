@@ -47,6 +47,8 @@ final class HistoryRebuild {
                     .filter(segment -> !MergePolicy.isExpired(segment, view.getGcHorizonTs()))
                     .toList();
             if (earlier.getFlushedTs() >= view.getLogTruncatedTs()
+                    // The log does not have the changes of an accepted loss.
+                    && earlier.getLossTs() == manifest.getLossTs()
                     && earlier.getVersion() < manifest.getVersion()
                     && segments.stream().noneMatch(damaged::contains)
                     && storedKeys.containsAll(ObjectKeys.listKeys(segments))) {

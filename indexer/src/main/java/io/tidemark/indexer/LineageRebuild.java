@@ -100,7 +100,14 @@ record LineageRebuild(
         return (key, commitTs, endTs) -> endTs == Long.MAX_VALUE
                 || (step.excludedRanges.stream()
                                 .noneMatch(range -> range.getAfterTs() < commitTs && endTs <= range.getThroughTs())
-                        && overlapping.stream().allMatch(segment -> segment.findVisibleRow(key, commitTs) < 0));
+                        && step.keepsEndedRowsOfCollection.test(key.getCollectionId())
+                        && overlapping.stream().noneMatch(segment -> hasRow(segment, key, commitTs)));
+    }
+
+    /** An earlier row is visible at {@code commitTs} too if only a newer segment has the operation that ended it. */
+    private static boolean hasRow(Segment segment, DocumentKey key, long commitTs) {
+        int row = segment.findVisibleRow(key, commitTs);
+        return row >= 0 && segment.getRows().getCommitTs(row) == commitTs;
     }
 
     static List<SegmentInfo> listOverlappingSegments(List<SegmentInfo> segments, SegmentInfo range) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,8 @@ final class RebuildPlanner {
         /** For a history segment: the ordinary segments that preceded the sources, or null if they are unknown. */
         @Nullable
         List<SegmentInfo> olderSegments;
+
+        LongPredicate keepsEndedRowsOfCollection = _ -> true;
     }
 
     private record Ancestor(SegmentInfo segment, boolean needsEndedRows) {}

@@ -188,24 +188,34 @@ final class SegmentRepair {
     private @Nullable Replacement rebuildFromAncestors() throws IOException {
         long lossHorizonTs = manifest.getGcHorizonTs();
         boolean precedesLoss = MergePolicy.isExpired(info, lossHorizonTs);
-        if (precedesLoss
-                && collectionIds.stream()
-                        .allMatch(id -> AcceptedLosses.areSnapshotsLost(
-                                manifest, id, info.getAfterTs() + 1, info.getExpiresTs() - 1))) {
+        if (precedesLoss && areSnapshotsLostBefore(info.getExpiresTs())) {
             return new Replacement(
                     "nothing, because an accepted loss has ended its snapshots", List.of(info), List.of());
         }
         Replacement exact = trySource(() -> rebuildSnapshotsFrom(0, ManifestEdit.getDefaultInstance()));
         // A history segment's readable snapshots end only if an operator accepts its loss.
-        if (exact != null || isBlocked || precedesLoss || lossHorizonTs <= info.getAfterTs()) {
+        if (exact != null || isBlocked || (target.isHistory() && !areSnapshotsLostBefore(lossHorizonTs))) {
             return exact;
         }
-        // Ended rows from before an accepted loss have no source, which must not cost the current documents.
+        return rebuildSnapshotsAfterLoss();
+    }
+
+    private boolean areSnapshotsLostBefore(long beforeTs) {
+        return collectionIds.stream()
+                .allMatch(id -> AcceptedLosses.areSnapshotsLost(manifest, id, info.getAfterTs() + 1, beforeTs - 1));
+    }
+
+    /** Omits the rows that ended before the last accepted loss. Returns null unless the segment spans that loss. */
+    private @Nullable Replacement rebuildSnapshotsAfterLoss() throws IOException {
+        long lossHorizonTs = manifest.getGcHorizonTs();
+        if (MergePolicy.isExpired(info, lossHorizonTs) || lossHorizonTs <= info.getAfterTs()) {
+            return null;
+        }
         return rebuildSnapshotsFrom(
                 lossHorizonTs,
                 ManifestEdit.newBuilder()
                         .setGcHorizonTs(lossHorizonTs)
-                        .setLostSnapshots(describeLostSnapshots(List.of(info), Set.of()))
+                        .setLostSnapshots(describeLostSnapshots(List.of(info), collectionIds))
                         .build());
     }
 
@@ -214,6 +224,10 @@ final class SegmentRepair {
         List<RebuildPlanner.Step> steps = rebuild.planner().planSegment(info);
         if (steps == null) {
             return null;
+        }
+        if (horizonTs != 0) {
+            // The snapshots of other collections stay readable, so their rows must not be duplicated.
+            steps.forEach(step -> step.keepsEndedRowsOfCollection = collectionIds::contains);
         }
         List<SegmentInfo> added = target.isHistory()
                 ? rebuild.writeHistorySegment(steps, List.of())
@@ -225,8 +239,8 @@ final class SegmentRepair {
     /** Replaces all damaged history segments, because it is unknown which of them had a row. */
     private @Nullable Replacement rebuildFromCatalogBackup() throws IOException {
         List<DamagedSegment> damaged = DamagedSegment.listSegments(manifest);
-        // The rows of a damaged ordinary segment, or of an accepted loss, would count as missing history.
-        if (manifest.getGcHorizonTs() != 0 || !damaged.stream().allMatch(DamagedSegment::isHistory)) {
+        // The rows of a damaged ordinary segment would count as missing history.
+        if (!damaged.stream().allMatch(DamagedSegment::isHistory)) {
             return null;
         }
         List<RebuildPlanner.Step> steps =
@@ -290,6 +304,10 @@ final class SegmentRepair {
     private @Nullable Replacement applyLoss() throws IOException {
         String source = "what remains after the accepted loss";
         if (target.isHistory()) {
+            Replacement laterSnapshots = trySource(this::rebuildSnapshotsAfterLoss);
+            if (laterSnapshots != null) {
+                return laterSnapshots;
+            }
             return new Replacement(
                     source,
                     List.of(info),

@@ -19,7 +19,6 @@ import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentWriter;
 import io.tidemark.indexer.fake.FakeCluster;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -500,13 +499,14 @@ class AcceptedLossTest extends RepairFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "restore_across_upgrade_loses_history", message = "history that the restore has lost")
     void completesACopyFromBeforeAnUpgradeInAPartitionWithALoss() throws Exception {
         controller.isLegacy = true;
         commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert));
         flushLog();
         acceptLossInOtherCollection();
         Map<Path, byte[]> copy = copyStoreWithCatalog();
+        List<Long> snapshotTimestamps = List.of(cluster.log.getLatestTs());
+        Map<Long, List<StoredDocument>> expected = readSnapshots(snapshotTimestamps);
         commitOperations(IntStream.range(0, 1100)
                 .mapToObj(document -> createOperation(document).setIsDelete(true)));
         flushLog();
@@ -515,11 +515,12 @@ class AcceptedLossTest extends RepairFixture {
         repairRestoredCopy(copy);
 
         assertThat(listLostSegments()).as("history that the restore has lost").isEmpty();
+        stopIndexer();
+        assertThat(readSnapshots(snapshotTimestamps)).isEqualTo(expected);
     }
 
     /** The merged history segment spans the loss, and the copy lacks the text of its one input from before the loss. */
     @Test
-    @ExpectedFailure(bug = "operator/k56_repair_ends_pinned_snapshot", message = "ended without an acceptance")
     void repairEndsNoSnapshotWhoseEndedRowsHaveNoSource() throws Exception {
         long snapshotTs = commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert));
         commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert));
@@ -528,11 +529,13 @@ class AcceptedLossTest extends RepairFixture {
         acceptLossInOtherCollection();
         startIndexer();
         // One ordinary segment, and the most history segments that are not merged.
+        List<Long> laterTimestamps = new ArrayList<>();
         while (controller.getManifest(0).getSegmentsCount() < 1 + 32) {
-            commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert));
+            laterTimestamps.add(commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert)));
             waitUntilMerged();
         }
         stopIndexer();
+        Map<Long, List<StoredDocument>> expected = readSnapshots(laterTimestamps);
         Map<Path, byte[]> copy = copyStore();
         copy.remove(getObject(history, "text"));
         commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert));
@@ -547,6 +550,15 @@ class AcceptedLossTest extends RepairFixture {
         assertThat(AcceptedLosses.isSnapshotLost(controller.getManifest(0), id, snapshotTs))
                 .as("whether the snapshot ended without an acceptance")
                 .isFalse();
+
+        acceptLoss(listLostSegments().getFirst());
+        AWAIT.until(this::isStoreValid);
+        stopIndexer();
+        PartitionManifest manifest = controller.getManifest(0);
+        assertThat(AcceptedLosses.isSnapshotLost(manifest, id, snapshotTs)).isTrue();
+        assertThat(AcceptedLosses.isSnapshotLost(manifest, id + 2, snapshotTs)).isFalse();
+        assertThat(laterTimestamps).noneMatch(ts -> AcceptedLosses.isSnapshotLost(manifest, id, ts));
+        assertThat(readSnapshots(laterTimestamps)).isEqualTo(expected);
     }
 
     private void acceptLossInOtherCollection() throws Exception {

@@ -104,6 +104,29 @@ class HistoryRepairTest extends RepairFixture {
         verifyRestore(copy);
     }
 
+    /** The oldest segment does not record that newer segments have ended its rows. */
+    @Test
+    void rebuildsTheHistoryOfDocumentsThatHaveAnEarlierRowInAnOlderSegment() throws Exception {
+        controller.isLegacy = true;
+        commitOperations(IntStream.range(0, 9000).mapToObj(RepairFixture::createUpsert));
+        flushLog();
+        startIndexer();
+        while (listHistorySegments().size() < 32) {
+            upsertDocuments();
+            waitUntilMerged();
+        }
+        stopIndexer();
+        truncateLog();
+        Map<Path, byte[]> copy = copyStoreWithCatalog();
+        upsertDocuments();
+        flushLog();
+        assertThat(listSegments()).hasSize(2);
+        assertThat(listHistorySegments()).hasSizeLessThan(32);
+        controller.isLegacy = false;
+
+        verifyRestore(copy);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void completesACopyAfterAMergeOfHistorySegments(boolean precedesUpgrade) throws Exception {

@@ -24,7 +24,7 @@ the goodput that the first had found, so its JVMs were colder. No sampled answer
 | | B | | 457 | Failed: 26,166 queries refused, 6,798 failed pages, and [`disk_falls_back`](slow-store-copy.md) |
 | `reader-kill` | E | 2,200, **not searched** | 621 | Passed: p99.9 149 ms |
 | | 0.4.0 | | 34 | Passed: p99.9 60 ms |
-| `slow-partition` | E | 2,250 | 1,288 | Failed the latency gates of its first four phases, also the healthy one, with 2,712 refused queries; and `refusals_name_a_frozen_partition` |
+| `slow-partition` | E | 2,250 | 1,288 | Failed the latency gates of its first four phases, also the healthy one, with 2,712 refused queries; and [`refusals_name_a_frozen_partition`](k41-refusals-after-an-outage.md) |
 | | 0.4.0 | | | Stopped after 28 s for lack of time |
 
 In `reader-kill`, the search threads took 8.6 cores in E and 2.9 in 0.4.0, whose run had far less steal.
@@ -46,6 +46,9 @@ So 70% of the goodput takes three quarters of the cores, and in `delta-backlog` 
 [K46](r2-new-cluster.md) and shares its test. Pages were refused when the host took two more cores. The earlier runs of K40 and K69 have no such samples, so that
 they had this cause is an inference.
 
+Two intermittent expected failures in `AvailabilityTest` apply the scenarios' latency gate to readers that share one core, at 70% of their capacity:
+`aDrainDelaysNoSearchAtSevenTenthsOfTheCapacity` (K39, R3) and `aRestartDelaysNoPageAtSevenTenthsOfTheCapacity` (K40, K69).
+
 K70 did not reproduce with spare cores: the 60 s of B before any fault refused none of 124,706 queries and 225,711 writes.
 
 ## The query path still collapses (K66, open)
@@ -57,7 +60,7 @@ K70 did not reproduce with spare cores: the 60 s of B before any fault refused n
 | Failed | 0 | 48% | 16% | 0 | 25% | 23% | 25% |
 | Messages to readers for each answer | 17 | 28 | 21 | 16 | 22 | 16 | 25 |
 
-It therefore fails below a rate that it can answer. The cause was not found, and **no test in the build shows it.** The output of the same run of 0.4.0 was lost.
+It therefore fails below a rate that it can answer. [One cause](k66-shedding-sustains-itself.md) was found later. The output of the same run of 0.4.0 was lost.
 
 K67 was not compared with 0.3.0 again. On its two partitions, `reader-kill` refused nothing at 1,540 queries/s with 11.7 of 16 cores busy, which is below saturation.
 

@@ -79,11 +79,15 @@ final class SegmentRepair {
         if (target.hasOnlyDroppedCollections(view)) {
             return new Replacement("nothing, because no snapshot needs it", List.of(info), List.of());
         }
+        // Before the log, because log nodes that kept their disks through a return to a backup may lack the range.
+        if (canDecodeWithoutLoss()) {
+            return rebuildFromIntactFiles();
+        }
         Replacement replacement = trySource(this::rebuildFromLog);
         if (replacement != null) {
             return replacement;
         }
-        replacement = canDecodeWithoutLoss() ? rebuildFromIntactFiles() : trySource(this::rebuildFromAncestors);
+        replacement = trySource(this::rebuildFromAncestors);
         if (replacement == null && target.isHistory()) {
             replacement = trySource(this::rebuildFromCatalogBackup);
         }
@@ -148,10 +152,24 @@ final class SegmentRepair {
             SegmentInfo range = RebuildPlanner.createLogRange(afterTs, throughTs);
             List<SegmentInfo> overlapping = LineageRebuild.listOverlappingSegments(manifest.getSegmentsList(), range);
             if (overlapping.size() == removed.size()) {
-                return new Replacement("the log", removed, replayRange(range, removed));
+                // A history segment can outlast the ordinary one whose later operations a loss has discarded.
+                boolean mayReviveRows = afterTs < manifest.getGcHorizonTs() && !coversRange(removed, range);
+                return mayReviveRows ? null : new Replacement("the log", removed, replayRange(range, removed));
             }
             removed = overlapping;
         }
+    }
+
+    /** Returns true if the ordinary ones among {@code segments} span {@code range} without a gap. */
+    private static boolean coversRange(List<SegmentInfo> segments, SegmentInfo range) {
+        long coveredTs = range.getAfterTs();
+        for (SegmentInfo segment : MergePolicy.listOrdinarySegments(segments)) {
+            if (segment.getAfterTs() > coveredTs) {
+                return false;
+            }
+            coveredTs = segment.getThroughTs();
+        }
+        return coveredTs == range.getThroughTs();
     }
 
     private List<SegmentInfo> replayRange(SegmentInfo range, List<SegmentInfo> removed) throws IOException {

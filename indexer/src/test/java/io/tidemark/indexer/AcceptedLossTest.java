@@ -561,6 +561,43 @@ class AcceptedLossTest extends RepairFixture {
         assertThat(readSnapshots(laterTimestamps)).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"keyword", "rows"})
+    void repairOfAHistorySegmentWithinALostRangeRevivesNoDocument(String extension) throws Exception {
+        flushSegment(4000);
+        truncateLog();
+        for (int round = 0; round < 2; round++) {
+            commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert));
+        }
+        flushLog();
+        SegmentInfo history = controller.getManifest(0).getSegmentsList().getLast();
+        commitOperations(IntStream.range(0, 1100)
+                .mapToObj(document -> createOperation(document).setIsDelete(true)));
+        commitOperations(IntStream.range(10_000, 11_000).mapToObj(RepairFixture::createUpsert));
+        flushLog();
+        assertThat(listSegments()).hasSize(1);
+        SegmentInfo lost = listSegments().getFirst();
+        deleteCopies();
+        Files.delete(getObject(lost, "rows"));
+        // The merge's own history segment spans the truncated part of the log.
+        for (SegmentInfo segment : controller.getManifest(0).getSegmentsList()) {
+            if (segment.getExpiresTs() != 0 && !segment.equals(history)) {
+                Files.delete(getObject(segment, "rows"));
+            }
+        }
+        startIndexer();
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+        assertThat(controller.getManifest(0).getSegmentsList()).containsExactly(history);
+
+        deleteCopies();
+        Files.delete(getObject(history, extension));
+        startIndexer();
+        AWAIT.until(this::isStoreValid);
+
+        assertThat(readVersions()).as("live documents").isEmpty();
+    }
+
     private void acceptLossInOtherCollection() throws Exception {
         commitToOtherCollection();
         flushLog();

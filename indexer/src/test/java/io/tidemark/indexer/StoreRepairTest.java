@@ -286,4 +286,17 @@ class StoreRepairTest extends RepairFixture {
         assertThat(cluster.readDocuments(0, cluster.log.getLatestTs())).isEqualTo(expected);
         assertThat(controller.getManifest(0).getGcHorizonTs()).isGreaterThan(segment.getThroughTs());
     }
+
+    /** After a return to a backup, the log nodes may have compacted a range that the controllers retain. */
+    @Test
+    void rebuildsAnIndexFileWithoutReadingTheLog() throws Exception {
+        cluster.writeRecords(300);
+        flushLog();
+        deleteCopies();
+        Files.delete(getObject(listSegments().getFirst(), "keyword"));
+        cluster.log.isDeliveryPaused = true;
+        startIndexer();
+
+        verifyRepair();
+    }
 }

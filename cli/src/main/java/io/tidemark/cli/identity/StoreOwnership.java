@@ -285,8 +285,10 @@ public final class StoreOwnership {
             }
         }
         List<String> missingKeys = comparison.listMissingKeys(store);
-        if ((hasEarlierMarker || !missingKeys.isEmpty())
-                && !(isMissingDirectory(binding.getLocation()) && comparison.canRebuildFromLog(missingKeys))) {
+        boolean isRecoverable = missingKeys.isEmpty()
+                || (isMissingDirectory(binding.getLocation()) && comparison.canRebuildFromLog(missingKeys));
+        // A host that has missed a move may also lack the mount of the new directory.
+        if (hasEarlierMarker || !isRecoverable) {
             String finding = missingKeys.isEmpty()
                     ? " has the marker from before a move"
                     : " lacks " + missingKeys.size() + " objects, such as " + missingKeys.getFirst();

@@ -243,6 +243,17 @@ class StoreOwnershipTest {
     }
 
     @Test
+    void theOldLocationIsRefusedAlthoughTheNewOneIsNotMounted() throws Exception {
+        putObject(openForWriting(own, store));
+        commitSegment(own, store, 1);
+        Path copy = copyStore();
+        openForWriting(own, copy);
+        Files.move(copy, directory.resolve("unmounted"));
+
+        verifyRefusals(store, "before a move");
+    }
+
+    @Test
     void nodesMayReachOneStoreByDifferentPaths() throws Exception {
         ObjectStore first = openForWriting(own, store);
         commitSegment(own, store, 1);

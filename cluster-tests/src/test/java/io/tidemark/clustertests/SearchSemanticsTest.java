@@ -218,6 +218,9 @@ class SearchSemanticsTest {
                             .errors())
                     .contains("gte must be an integer");
         }
+        assertThat(runSearchCommand(commitTs, "--filter={\"field\": \"priority\", \"gte\": null}", "note")
+                        .errors())
+                .contains("must have exactly one of eq, in, a range");
     }
 
     @Test

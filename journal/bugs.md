@@ -7,23 +7,20 @@ and D numbers are disagreements between documents.
 
 | Bug | Test | Journal |
 |---|---|---|
-| A copy of the store that takes over an hour; a fix needs a feature | `DamageRecordsTest` | [entry](slow-store-copy.md) |
+| A copy of the store that takes over an hour; no fix was attempted | `DamageRecordsTest` | [entry](slow-store-copy.md) |
 | A return to a backup with a slow wall clock, if no node has evidence; no fix is possible | `ClockFailoverTest` | [entry](restore-with-slow-clock.md) |
 | K10, the rest: foreign log disks of 0.3.0 that match by coincidence; no fix is possible | `ShardProvenanceTest` | [entry](k10-foreign-log-disks-confirm-each-other.md) |
-| `import_older_delete_wins`, the rest; no fix is possible | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
+| `import_older_delete_wins`, the rest: finer dates that the sample misses | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
 | K13, the rest: bytes that change back within one search without a write to the file | `OpenFileDamageTest` | [entry](k13-open-file-damage.md) |
 | K8, below half of the minimum free space | `LocalObjectStoreTest` | [entry](k8-linked-cache-copy.md) |
 | K35: a lost segment delays erasure | `DamageRecordsTest` | [entry](k35-lost-segment-delays-erasure.md) |
 | K23, the rest: an earlier release's segment that is lost before its rewrite; no fix is possible | `LostSegmentTest` | [entry](lost-segment-refuses-later-collections.md) |
 | K36, the rest: earlier releases' uploads on a server that does not list them; no fix is possible | `S3FaultTest` | [entry](k36-garbage-collection-misses-objects.md) |
-| A versioned document at two size limits cannot be restored | `VersionedImportTest` | [entry](export-of-largest-attribute.md) |
 | K42, the rest: readers wait for a paused shard | `SlowLinkTest` | [entry](k42-paused-shard.md) |
 | K57, the rest: other collections' writes end the pinned feed of a collection with writes | `ErasuresTest` | [entry](k57-other-writes-end-pinned-feed.md) |
 | K46: a new cluster lacks its later capacity | `NewClusterTest` | [entry](r2-new-cluster.md) |
 | K48: latency in overload; the test covers writes, and a fix was reverted | `WriteCreditsTest` | [entry](k48-commit-latency-in-overload.md) |
-| A second return to a backup with slow clocks is not confirmed | `RollbackGuardTest` | [entry](slow-clock-restore-not-confirmed.md) |
-| `restore_across_upgrade_loses_history`, in a partition with an accepted loss | `AcceptedLossTest` | [entry](restore-across-upgrade-loses-history.md) |
-| K56, the rest: ended rows from before an accepted loss have no source | `AcceptedLossTest` | [entry](k56-repair-ends-pinned-snapshot.md) |
+| A second return to a backup with slow clocks is not confirmed after an election | `RollbackGuardTest` | [entry](slow-clock-restore-not-confirmed.md) |
 | `purge_fills_disk_and_stops_writes` | `IndexerDiskSpaceTest` | [entry](purge-fills-disk.md) |
 | A log node's heap grows without cuts | `ShardStateTest` | [entry](shard-reports-grow-without-cuts.md) |
 | Queries with permits bypass a merger's quota | `MergerBacklogTest` | [entry](received-results-exhaust-broker.md) |
@@ -31,16 +28,20 @@ and D numbers are disagreements between documents.
 | The normalization of one long text outlasts the deadline | `HighlighterTest` | [entry](large-tickets-fail-highlight.md) |
 | K51: an import delays other searches | `SearchBesideImportTest` | [entry](k51-import-delays-searches.md) |
 | K50, the rest: very large responses in a heap below 1 GiB | `MemoryBudgetTest` | [entry](k50-shared-response-memory.md) |
+| `returned_indexer_stops_flushes`; the test shows only the overwritten node record | `NodeRegistryTest` | [entry](returned-indexer-stops-flushes.md) |
+| K66, K67; the cause is shown in simulation only, and two fixes failed | `ReadQueueTest` | [entry](k66-shedding-sustains-itself.md) |
+| K41: refusals after an outage; shown in simulation | `ReadQueueTest` | [entry](k41-refusals-after-an-outage.md) |
+| K39's scenario, R3, K40, K69: refusals and latency near capacity | `AvailabilityTest` | [entry](scenario-runs-of-0.5.0.md) |
 
 ## Open, without a test
 
 | Bug | State |
 |---|---|
-| `idle_priority_process_starves_flushes`, `import_downloads_feed_on_slow_link`, `touched_cache_refuses_later_searches` | Caused by fixes; [entry](open-regressions-of-fixes.md) |
-| K66: brokers fail below capacity with hundreds of readers | [Reproduced](scenario-runs-of-0.5.0.md); the cause is unknown |
-| R4, the rest: `fixed_heap` | [Still fails](r4-reader-heap-grows.md) |
-| K39's scenario, R3, K40, K41, K69: refusals and latency in large runs | [Reproduced](scenario-runs-of-0.5.0.md) with nearly all cores busy. K40 may share the cause of K46. |
-| K67 | Not compared with 0.3.0 again |
+| `import_checkpoint_crosses_restore`, `versioned_import_snapshot_expires` | A checkpoint has no commit timestamp, and the snapshot that reads a batch back can expire |
+| `waiting_results_hold_permit` | Caused by a fix; [entry](waiting-results-hold-permit.md) |
+| `collection_takes_two_memory_shares` | [Entry](collection-takes-two-memory-shares.md) |
+| `lost_legacy_segment_refuses_later_collections` | [Entry](lost-legacy-segment-refuses-later-collections.md) |
+| `compacted_log_blocks_repair`, for `rows` and `text` files | [Entry](compacted-log-blocks-repair.md) |
 
 ## Not reproduced
 
@@ -178,6 +179,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [cluster_up_kills_long_migration](cluster-up-kills-long-migration.md) | `OperatorCommandsTest` |
 | [commands_exit_zero_on_failure](commands-exit-zero-on-failure.md) | `CommandOutcomeTest` |
 | [commit_limit_outlives_overload](k48-commit-latency-in-overload.md) | None; the change was reverted |
+| [compacted_log_blocks_repair](compacted-log-blocks-repair.md) | `StoreRepairTest` |
 | [connection_close_ignored](connection-close-ignored.md) | `RequestFramingTest` |
 | [console_age_freezes](console-age-freezes.md) | `states.test.js` |
 | [console_reload_changes_collection](console-reload-changes-collection.md) | `states.test.js` |
@@ -192,10 +194,13 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [full_disk_empties_raft_meta](full-disk-empties-raft-meta.md) | `TermFileTest` |
 | [full_log_node_never_rejoins](full-log-node-never-rejoins.md) | `FullDiskRecoveryTest` |
 | [full_stop_ends_log_hold](full-stop-ends-log-hold.md) | `LogRetentionTest` |
+| [history_repair_revives_deleted_documents](history-repair-revives-deleted-documents.md) | `AcceptedLossTest` |
 | [hung_indexer_disk_keeps_partitions](hung-indexer-disk-keeps-partitions.md) | `FlushMonitorTest` |
 | [hung_member_blocks_replacement](hung-member-blocks-replacement.md) | `GroupCoordinatorTest` |
 | [idle_compaction_passes_restore_check](idle-compaction-passes-restore-check.md) | `AbandonedShardsTest` |
 | [idle_cut_off_indexer_holds_log](idle-cut-off-indexer-holds-log.md) | `StoreInventoryTest` |
+| [idle_priority_process_starves_flushes](pacing-delays-steady-flushes.md) | `DeferrableWorkShareTest` |
+| [import_downloads_feed_on_slow_link](import-lease-search-on-slow-link.md) | `FencedWriterTest` |
 | [import_extra_empty_cell](import-extra-empty-cell.md) | `InputFormatsTest` |
 | [import_false_refusals](import-false-refusals.md) | `InputFormatsTest` |
 | [import_list_unescapes_text](import-list-unescapes-text.md) | `InputFormatsTest` |
@@ -252,6 +257,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [shard_added_again_after_restore](shard-added-again-after-restore.md) | `AbandonedShardsTest` |
 | [shard_reports_grow_without_cuts](shard-reports-grow-without-cuts.md) | `ShardStateTest` |
 | [slow_broker_link_repeats_write](slow-broker-link-repeats-write.md) | `SlowLinkTest` |
+| [slow_clock_restore_not_confirmed](slow-clock-restore-not-confirmed.md) | `RollbackGuardTest` |
 | [slow_download_disconnected](slow-download-disconnected.md) | `StalledClientTest` |
 | [slow_leader_link_keeps_readers_stale](slow-leader-link-keeps-readers-stale.md) | `MemberHealthTest`, `ControllerClusterTest` |
 | [slow_link_never_ends_replacement](slow-link-never-ends-replacement.md) | `SlowFollowerTest` |
@@ -265,6 +271,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [store_outage_blocks_other_roles](store-outage-blocks-other-roles.md) | `OperatorCommandsTest` |
 | [striped_permits_refuse_other_collection](striped-permits-refuse-other-collection.md) | `LargeRequestParserTest` |
 | [temporary_file_read_as_upload_id](temporary-file-read-as-upload-id.md) | `S3ObjectStoreTest` |
+| [touched_cache_refuses_later_searches](touched-cache-refuses-searches.md) | `OpenFileDamageTest` |
 | [truncated_open_file_returns_500](truncated-open-file-returns-500.md) | `DamagedMappingTest` |
 | [two_stalled_indexers_block_third](two-stalled-indexers-block-third.md) | `PlacementPlannerTest` |
 | [unlinked_file_never_scrubbed](unlinked-file-never-scrubbed.md) | `DamagedMappingTest` |
@@ -302,7 +309,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | K58, on Linux | [entry](k58-write-as-port-closes.md) |
 | K62; its cause is inferred | [entry](k62-warm-up-floods-a-busy-cluster.md) |
 | R2 | [entry](r2-new-cluster.md) |
-| R4; its cause is inferred | [entry](r4-reader-heap-grows.md) |
+| R4 | [entry](r4-reader-heap-grows.md) |
 | `MergerFaultTest` on 4 cores | [entry](searches-yield-to-compilers.md) |
 | One partition's recall at 1,000 partitions | [entry](partition-recall-at-1000-partitions.md) |
 | A copy of the store from before a second `accept-loss` | [entry](restore-after-replayed-loss.md) |
@@ -322,6 +329,13 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | Valid requests were refused | [entry](valid-requests-refused.md) |
 | A JSON number changed as text | [entry](import-number-spelling.md) |
 | An empty JSON vector was refused | [entry](import-empty-vector.md) |
+| A rebuild of history omitted rows | [entry](history-rebuild-omits-rows.md) |
+| A fresh read got `snapshot_expired` during a loss | [entry](fresh-read-expires-during-loss.md) |
+| An indexer without the new mount took a moved store back | [entry](old-location-takes-store-back.md) |
+| A body's commit deadline overrode an earlier one | [entry](body-deadline-overrides-query.md) |
+| R's `1:3` became one list value | [entry](import-r-range.md) |
+| A document at two size limits could not be restored | [entry](import-marker-at-both-limits.md) |
+| The checker of `delta-backlog` failed | [entry](delta-backlog-check-fails.md) |
 | Query tokens with one hash | [entry](colliding-query-tokens.md) |
 
 ## No broken promise
@@ -384,14 +398,19 @@ New leads, not followed up:
 - A merge's native memory grows with its rows.
 - A member can report a term that it failed to store, and restart with a lower one. A peer's guard may then refuse the leader until an election.
 - A reader that named the bucket by another endpoint once exited as a stale copy while repairable objects were missing.
-- A `min_ts` search once got `snapshot_expired` while a loss was being applied.
-- An indexer that lacks the mount of a moved store may take the old location back.
 - The controllers' list of retired objects grows while the store refuses deletes.
-- Seen once: `import` made a document of a Markdown rule between rows, and read R's `1:3` as one value.
-- A body's `commit_deadline_ts` overrides an earlier one in the query.
 - A damaged segment holds the log, so the controller's memory limit may eventually stop all writes.
-- Two live nodes with one name, and `exclude-member` with a second fault, have not been tried.
+- In one of five runs, a broker that was cut off from the controller's leader served no write for 7 s after its relaying follower was paused. `LeaderRelay` retries failed routes.
+- `purge` may succeed while a second reader with the same name holds the data.
+- An unreadable newest catalog backup may block an indexer's start.
+- A low disk may refuse an import's lease, and so an import of only deletes.
+- Seen once: a top-level `"deleted": null` hid `attributes.deleted` from `import`.
+- Clients that stall within a batch's first 256 bytes share one connection quota.
+- Seen once: `min_ts_not_reached` 8 s after the last fault. Refusals came up to 1.4 s late on saturated cores.
+- The simulated readers of `benchmarks/fan-out` throw `IndexOutOfBoundsException` before the first trial.
+- `exclude-member` with a second fault has not been tried.
 
 ## Documents
 
-D1 to D11 are settled, D8 in the documents alone. The rests of K13 and K56 still limit D5 and D9.
+D1 to D11 are settled, D8 in the documents alone. The rest of K13 still limits D5. Some tests and limits are
+[less strict than in 0.4.0](second-reading-of-changed-tests.md).

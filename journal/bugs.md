@@ -41,6 +41,7 @@ and D numbers are disagreements between documents.
 | `waiting_results_hold_permit` | Caused by a fix; [entry](waiting-results-hold-permit.md) |
 | `collection_takes_two_memory_shares` | [Entry](collection-takes-two-memory-shares.md) |
 | `lost_legacy_segment_refuses_later_collections` | [Entry](lost-legacy-segment-refuses-later-collections.md) |
+| `restore_across_upgrade_loses_history`, with a copy from before both the upgrade and a loss | [Entry](restore-across-upgrade-loses-history.md) |
 | `compacted_log_blocks_repair`, for `rows` and `text` files | [Entry](compacted-log-blocks-repair.md) |
 
 ## Not reproduced
@@ -401,6 +402,8 @@ New leads, not followed up:
 - The controllers' list of retired objects grows while the store refuses deletes.
 - A damaged segment holds the log, so the controller's memory limit may eventually stop all writes.
 - In one of five runs, a broker that was cut off from the controller's leader served no write for 7 s after its relaying follower was paused. `LeaderRelay` retries failed routes.
+- The repair of an ordinary segment that spans an accepted loss may still end earlier snapshots without an acceptance (K56).
+- `import` may make a document of a rule between rows of a Markdown table without outer bars.
 - `purge` may succeed while a second reader with the same name holds the data.
 - An unreadable newest catalog backup may block an indexer's start.
 - A low disk may refuse an import's lease, and so an import of only deletes.

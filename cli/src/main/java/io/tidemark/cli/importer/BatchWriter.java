@@ -29,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 public final class BatchWriter {
     private static final int BATCH_CHARACTER_COUNT = 512 << 10;
     static final int WRITE_TIMEOUT_MS = 10_000;
+    static final String LOST_ROWS_MESSAGE =
+            "the cluster has returned to a backup or accepted a loss since rows were written";
+
+    /** No cluster stops, returns to a backup and commits again within this time. */
+    private static final long MIN_RESTORE_GAP_MICROS = 1_000_000;
 
     private static final Set<String> TRANSIENT_CODES = Set.of("overloaded", "unavailable", ApiError.CONNECTION_FAILED);
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(10);
@@ -132,7 +137,49 @@ public final class BatchWriter {
         return lastCommitTs.get();
     }
 
+    /** Takes over the last commit of an earlier run. Returns false if the cluster may have lost it. */
+    boolean tryResumeAfter(long commitTs) {
+        lastCommitTs.set(commitTs);
+        return isCommitRetained(commitTs);
+    }
+
+    private boolean isCommitRetained(long commitTs) {
+        return commitTs == 0 || !collection.mayHaveLostCommit(commitTs);
+    }
+
+    void checkCommitRetained(long commitTs) {
+        if (!isCommitRetained(commitTs)) {
+            throw new ImportException("commit_ts " + commitTs, LOST_ROWS_MESSAGE + "; import all rows again");
+        }
+    }
+
+    /** Keeps the invariant that a history with {@link #lastCommitTs} has all commits of the import. */
+    private synchronized void recordCommit(long commitTs) {
+        long previousTs = lastCommitTs.get();
+        if (Math.abs(commitTs - previousTs) >= MIN_RESTORE_GAP_MICROS) {
+            checkCommitRetained(Math.min(commitTs, previousTs));
+        }
+        lastCommitTs.set(Math.max(commitTs, previousTs));
+    }
+
+    /** Repeats the batch if an outage of the readers has outlasted the snapshot at which it is read back. */
     private void commitBatch(Batch batch) {
+        long startNanos = System.nanoTime();
+        for (boolean isRepeated = false; ; isRepeated = true) {
+            try {
+                attemptBatch(batch, isRepeated);
+                return;
+            } catch (TidemarkClientException failure) {
+                if (!failure.getCode().equals("snapshot_expired")
+                        || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
+                    throw failure;
+                }
+                sleeper.sleepFor(Duration.ofSeconds(1));
+            }
+        }
+    }
+
+    private void attemptBatch(Batch batch, boolean isRepeated) {
         List<Operation> operations = versionTies.selectSafeOperations(batch);
         List<Operation> appliedOperations = new ArrayList<>();
         if (!operations.isEmpty()) {
@@ -149,7 +196,7 @@ public final class BatchWriter {
                 for (Patch patch : patches) {
                     commitRequest(WriteRequest.ofPatches(List.of(patch)), batch);
                 }
-                if (!patches.isEmpty() || commit.hasApplied(operation, stored)) {
+                if (!patches.isEmpty() || commit.hasApplied(operation, stored, isRepeated)) {
                     appliedOperations.add(operation);
                 }
             }
@@ -175,12 +222,13 @@ public final class BatchWriter {
     /** @param followsUnknownAttempt whether an earlier attempt may have committed the same request */
     private record Commit(long ts, boolean followsUnknownAttempt) {
         /** @param stored the operation's document at {@code ts}, if the operation has a version */
-        boolean hasApplied(Operation operation, @Nullable StoredDocument stored) {
+        boolean hasApplied(Operation operation, @Nullable StoredDocument stored, boolean isRepeated) {
             Long version = operation.document().version();
             if (version == null || stored == null || operation.isDelete()) {
                 return version == null || (stored == null && operation.isDelete());
             }
-            return stored.commitTs() == ts || (followsUnknownAttempt && version.equals(stored.version()));
+            return stored.commitTs() == ts
+                    || ((followsUnknownAttempt || isRepeated) && version.equals(stored.version()));
         }
     }
 
@@ -191,7 +239,7 @@ public final class BatchWriter {
             try {
                 long commitTs = writeRequest.applyAsLong(request.withTimeoutMs(WRITE_TIMEOUT_MS));
                 if (commitTs > unknownThroughTs) {
-                    lastCommitTs.accumulateAndGet(commitTs, Math::max);
+                    recordCommit(commitTs);
                     return new Commit(commitTs, unknownThroughTs > 0);
                 }
                 // An earlier attempt can still commit, and would then overwrite the queue's next batch.

@@ -9,16 +9,20 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The content of a checkpoint file: the rows that an import has committed to one collection.
  *
+ * @param lastCommitTs at or above the commits of the rows before {@code position}; 0 in a file of an older release
  * @param hasPendingWrites whether a write of the import may still commit. Release 0.4.0 stored a time, or 0 for false.
  */
 record Checkpoint(
         String collection,
         long createdTs,
         InputPosition position,
+        long lastCommitTs,
         @JsonAlias("quiet_epoch_ms") boolean hasPendingWrites) {
     /** Returns null if there is no file. */
     static @Nullable Checkpoint readFile(Path file) {
@@ -26,10 +30,14 @@ record Checkpoint(
             return null;
         }
         try {
+            JsonNode content = Json.MAPPER.readTree(file);
+            if (content instanceof ObjectNode fields && !fields.has("last_commit_ts")) {
+                fields.put("last_commit_ts", 0);
+            }
             return Json.MAPPER
                     .readerFor(Checkpoint.class)
                     .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-                    .readValue(file);
+                    .readValue(content.toString());
         } catch (JacksonException exception) {
             throw new ImportException(
                     file.toString(), "this is not a checkpoint file; pass another path to --checkpoint");

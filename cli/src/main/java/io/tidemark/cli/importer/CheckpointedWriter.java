@@ -40,10 +40,13 @@ final class CheckpointedWriter implements AutoCloseable {
         this.latestTsReader = latestTsReader;
         this.messages = messages;
         start = Objects.requireNonNullElse(
-                Checkpoint.readFile(file), new Checkpoint(collection, createdTs, InputPosition.START, false));
+                Checkpoint.readFile(file), new Checkpoint(collection, createdTs, InputPosition.START, 0, false));
         if (!start.collection().equals(collection) || start.createdTs() != createdTs) {
             throw createMismatch(
                     "it belongs to another collection, or to a dropped one named '" + start.collection() + "'");
+        }
+        if (!writer.tryResumeAfter(start.lastCommitTs())) {
+            throw createMismatch(BatchWriter.LOST_ROWS_MESSAGE);
         }
     }
 
@@ -90,8 +93,10 @@ final class CheckpointedWriter implements AutoCloseable {
 
     private void saveCheckpoint() {
         boolean hasPendingWrites = !timer.isShutdown() || writer.hasPendingBatch();
+        // Read first, so that the timestamp covers all of its rows.
+        InputPosition position = writer.getCommittedPosition();
         try {
-            new Checkpoint(start.collection(), start.createdTs(), writer.getCommittedPosition(), hasPendingWrites)
+            new Checkpoint(start.collection(), start.createdTs(), position, writer.getLastCommitTs(), hasPendingWrites)
                     .writeFile(file);
         } catch (IOException exception) {
             throw new ImportException(file.toString(), "cannot save the checkpoint: " + exception);

@@ -7,6 +7,7 @@ import io.tidemark.client.ScanRequest;
 import io.tidemark.client.ScanResponse;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.VersionedDelete;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,14 @@ public interface StoredCollection {
 
     /** Returns a snapshot that has every acknowledged write. */
     long getLatestTs();
+
+    /** Returns whether a return to an earlier backup or an accepted loss has followed the commit at {@code commitTs}. */
+    boolean mayHaveLostCommit(long commitTs);
+
+    /** Only the message tells these causes of {@code snapshot_expired} from the end of the log's retention. */
+    static boolean describesLostHistory(String message) {
+        return message.contains("is not in the cluster's history") || message.contains("do not show the loss");
+    }
 
     /** Reads the whole collection, because only a scan returns the versions of deleted ids. */
     void scanDeletes(Consumer<VersionedDelete> sink);
@@ -58,6 +67,22 @@ public interface StoredCollection {
         @Override
         public long getLatestTs() {
             return client.getCollection(name).snapshotTs();
+        }
+
+        @Override
+        public boolean mayHaveLostCommit(long commitTs) {
+            try {
+                var _ = client.getChanges(name, commitTs, 1);
+                return false;
+            } catch (TidemarkClientException failure) {
+                return switch (failure.getCode()) {
+                    case "snapshot_expired" ->
+                        describesLostHistory(failure.getError().message());
+                    // CollectionImport reports a drop.
+                    case "collection_not_found" -> false;
+                    default -> throw failure;
+                };
+            }
         }
 
         @Override

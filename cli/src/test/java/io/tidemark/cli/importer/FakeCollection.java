@@ -1,7 +1,9 @@
 package io.tidemark.cli.importer;
 
+import io.tidemark.client.ApiError;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.StoredDocument;
+import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
 import io.tidemark.verifier.reference.WriteResolver;
@@ -11,8 +13,29 @@ import java.util.stream.Stream;
 
 /** A collection with the reference's write semantics. Every read sees the latest write. */
 final class FakeCollection implements StoredCollection {
-    private final WriteResolver reference = new WriteResolver();
+    private WriteResolver reference = new WriteResolver();
     private long lastCommitTs;
+    private long resumedTs;
+    private boolean isNextReadExpired;
+
+    synchronized void restoreEmptyBackup() {
+        reference = new WriteResolver();
+        restartCluster();
+        resumedTs = lastCommitTs;
+    }
+
+    synchronized void restartCluster() {
+        lastCommitTs += 5_000_000;
+    }
+
+    synchronized void expireNextRead() {
+        isNextReadExpired = true;
+    }
+
+    @Override
+    public synchronized boolean mayHaveLostCommit(long commitTs) {
+        return commitTs < resumedTs;
+    }
 
     synchronized long commitWrite(WriteRequest request) {
         reference.resolveWrite(++lastCommitTs, request);
@@ -28,7 +51,11 @@ final class FakeCollection implements StoredCollection {
     }
 
     @Override
-    public List<StoredDocument> getDocuments(GetRequest request) {
+    public synchronized List<StoredDocument> getDocuments(GetRequest request) {
+        if (isNextReadExpired) {
+            isNextReadExpired = false;
+            throw new TidemarkClientException(410, new ApiError("snapshot_expired", "expired", false, null), null);
+        }
         return listDocuments().stream()
                 .filter(document -> request.ids().contains(document.id()))
                 .toList();

@@ -95,10 +95,11 @@ class FencedWriterTest {
     void readsTheQuietTimeOfAnOldCheckpointAsPendingWrites(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("checkpoint");
         for (long quietEpochMs : new long[] {0, 1_799_318_400_000L}) {
-            new Checkpoint("c", 1, InputPosition.START, false).writeFile(file);
+            new Checkpoint("c", 1, InputPosition.START, 0, false).writeFile(file);
             Files.writeString(
                     file,
                     Files.readString(file)
+                            .replace("\"last_commit_ts\":0,", "")
                             .replace("\"has_pending_writes\":false", "\"quiet_epoch_ms\":" + quietEpochMs));
 
             assertThat(Checkpoint.readFile(file).hasPendingWrites()).isEqualTo(quietEpochMs != 0);

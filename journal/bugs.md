@@ -32,15 +32,15 @@ and D numbers are disagreements between documents.
 | K66, K67; the cause is shown in simulation only, and two fixes failed | `ReadQueueTest` | [entry](k66-shedding-sustains-itself.md) |
 | K41: refusals after an outage; shown in simulation | `ReadQueueTest` | [entry](k41-refusals-after-an-outage.md) |
 | K39's scenario, R3, K40, K69: refusals and latency near capacity | `AvailabilityTest` | [entry](scenario-runs-of-0.5.0.md) |
+| `waiting_results_hold_permit` | `WaitingSearchPermitTest` | [entry](waiting-results-hold-permit.md) |
+| `collection_takes_two_memory_shares` | `MemoryBudgetTest` | [entry](collection-takes-two-memory-shares.md) |
+| `lost_legacy_segment_refuses_later_collections` | `LostSegmentTest` | [entry](lost-legacy-segment-refuses-later-collections.md) |
 
 ## Open, without a test
 
 | Bug | State |
 |---|---|
 | `import_checkpoint_crosses_restore`, `versioned_import_snapshot_expires` | A checkpoint has no commit timestamp, and the snapshot that reads a batch back can expire |
-| `waiting_results_hold_permit` | Caused by a fix; [entry](waiting-results-hold-permit.md) |
-| `collection_takes_two_memory_shares` | [Entry](collection-takes-two-memory-shares.md) |
-| `lost_legacy_segment_refuses_later_collections` | [Entry](lost-legacy-segment-refuses-later-collections.md) |
 | `compacted_log_blocks_repair`, for `rows` and `text` files | [Entry](compacted-log-blocks-repair.md) |
 
 ## Not reproduced

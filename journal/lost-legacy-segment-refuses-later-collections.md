@@ -5,3 +5,4 @@
 - **Cause.** A reader loads a partition only after all its segments are migrated, and a lost one cannot be. The
   [fix for later collections](lost-segment-refuses-later-collections.md) is therefore not reached.
 - **Fix.** None was attempted.
+- **Test.** `LostSegmentTest.servesALaterCollectionBesideALostLegacySegment` is expected to fail.

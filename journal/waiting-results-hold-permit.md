@@ -7,3 +7,4 @@
 - **Cause**, from the code. Once a collection's keyword results fill its quota, a search repeats its query with a permit. It keeps that permit while it waits
   for the vector lane, and below 1 GiB a broker has only one.
 - **Fix.** None was attempted.
+- **Test.** `WaitingSearchPermitTest` is expected to fail. It shows the held permits within one collection.

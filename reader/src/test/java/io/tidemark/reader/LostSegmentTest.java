@@ -2,6 +2,7 @@ package io.tidemark.reader;
 
 import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.AcceptedLoss;
@@ -19,6 +20,7 @@ import io.tidemark.index.segment.Retention;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.testsupport.ExpectedFailure;
+import io.tidemark.testsupport.Polling;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -105,6 +107,25 @@ class LostSegmentTest extends ReaderFixture {
         verifyEmptyCollectionIsServed(collectionId);
     }
 
+    @Test
+    @ExpectedFailure(bug = "lost_legacy_segment_refuses_later_collections", message = "the read of a later collection")
+    void servesALaterCollectionBesideALostLegacySegment() throws Exception {
+        loseSegmentWithoutCollectionList();
+        PartitionManifest.Builder manifest = cluster.controller.getManifest(0).toBuilder();
+        manifest.getSegmentsBuilder(0).getFilesBuilderList().forEach(file -> file.clearFormatVersion());
+        cluster.controller.setManifest(manifest);
+        cluster.writeRecords(1);
+        var _ = cluster.controller.createCollection("first", 3);
+        long collectionId = cluster.controller.createCollection("later", 3).getId();
+        ReaderConnection reader = startLoadingReader(Role.KEYWORD_READER, cluster.listPartitions());
+
+        assertThatCode(() -> Polling.createPoller(Duration.ofSeconds(5), Duration.ofMillis(50))
+                        .until(() ->
+                                readCountFailure(reader, collectionId, 1_000).isEmpty()))
+                .as("the read of a later collection")
+                .doesNotThrowAnyException();
+    }
+
     private void loseSegmentWithoutCollectionList() throws Exception {
         cluster.writeRecords(600);
         var _ = loseSegment(_ -> true);
@@ -116,18 +137,22 @@ class LostSegmentTest extends ReaderFixture {
     private void verifyEmptyCollectionIsServed(long collectionId) throws Exception {
         ReaderConnection reader = startReader(Role.KEYWORD_READER);
 
+        assertThat(readCountFailure(reader, collectionId, 30_000))
+                .as("the read of an empty collection")
+                .isEmpty();
+    }
+
+    private String readCountFailure(ReaderConnection reader, long collectionId, int timeoutMs) {
         TestQuery count = createCountRequest(cluster.log.getLatestTs());
         BatchScope scope = new BatchScope(
                 count.scope().lane(),
                 collectionId,
                 count.scope().snapshotTs(),
                 count.scope().partitions());
-        assertThat(reader.sendRequest(new TestQuery(scope, count.request(), 30_000))
-                        .join()
-                        .getFailure()
-                        .getMessage())
-                .as("the read of an empty collection")
-                .isEmpty();
+        return reader.sendRequest(new TestQuery(scope, count.request(), timeoutMs))
+                .join()
+                .getFailure()
+                .getMessage();
     }
 
     @Test

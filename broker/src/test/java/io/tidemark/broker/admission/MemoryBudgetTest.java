@@ -90,6 +90,18 @@ class MemoryBudgetTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "collection_takes_two_memory_shares", message = "the other collection's reservation")
+    void singleAndBatchedUploadsLeaveMemoryForAnotherCollection() {
+        fillBudget("tickets");
+        // The share name of a batch in RequestDispatcher.
+        var _ = openReservation("/v1/batch/tickets").tryReserveParsedBytes(8 << 20);
+
+        assertThatCode(() -> openReservation("manuals").reserveBytes(10 << 20, Deadline.startNow(1)))
+                .as("the other collection's reservation")
+                .doesNotThrowAnyException();
+    }
+
+    @Test
     void largeBudgetKeepsAnOverflowForAnotherCollection() {
         budget = new MemoryBudget(320 << 20, Duration.ZERO);
         Consumer<String> largestResponse =

@@ -40,7 +40,7 @@ and D numbers are disagreements between documents.
 
 | Bug | State |
 |---|---|
-| `import_checkpoint_crosses_restore`, `versioned_import_snapshot_expires` | A checkpoint has no commit timestamp, and the snapshot that reads a batch back can expire |
+| `restore_across_upgrade_loses_history`, with a copy from before both the upgrade and a loss | [Entry](restore-across-upgrade-loses-history.md) |
 | `compacted_log_blocks_repair`, for `rows` and `text` files | [Entry](compacted-log-blocks-repair.md) |
 
 ## Not reproduced
@@ -200,6 +200,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [idle_compaction_passes_restore_check](idle-compaction-passes-restore-check.md) | `AbandonedShardsTest` |
 | [idle_cut_off_indexer_holds_log](idle-cut-off-indexer-holds-log.md) | `StoreInventoryTest` |
 | [idle_priority_process_starves_flushes](pacing-delays-steady-flushes.md) | `DeferrableWorkShareTest` |
+| [import_checkpoint_crosses_restore](import-checkpoint-crosses-restore.md) | `ImportOutageTest` |
 | [import_downloads_feed_on_slow_link](import-lease-search-on-slow-link.md) | `FencedWriterTest` |
 | [import_extra_empty_cell](import-extra-empty-cell.md) | `InputFormatsTest` |
 | [import_false_refusals](import-false-refusals.md) | `InputFormatsTest` |
@@ -276,6 +277,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [two_stalled_indexers_block_third](two-stalled-indexers-block-third.md) | `PlacementPlannerTest` |
 | [unlinked_file_never_scrubbed](unlinked-file-never-scrubbed.md) | `DamagedMappingTest` |
 | [unreadable_object_aborts_inventory](unreadable-object-aborts-inventory.md) | `StoreInventoryTest` |
+| [versioned_import_snapshot_expires](versioned-import-snapshot-expires.md) | `ImportOutageTest` |
 | [wait_healthy_ignores_low_log_disk](wait-healthy-ignores-low-log-disk.md) | `ClusterHealthTest` |
 | [waiting_filters_refuse_other_collections](waiting-filters-refuse-other-collections.md) | `StalledClientTest` |
 
@@ -401,6 +403,8 @@ New leads, not followed up:
 - The controllers' list of retired objects grows while the store refuses deletes.
 - A damaged segment holds the log, so the controller's memory limit may eventually stop all writes.
 - In one of five runs, a broker that was cut off from the controller's leader served no write for 7 s after its relaying follower was paused. `LeaderRelay` retries failed routes.
+- The repair of an ordinary segment that spans an accepted loss may still end earlier snapshots without an acceptance (K56).
+- `import` may make a document of a rule between rows of a Markdown table without outer bars.
 - `purge` may succeed while a second reader with the same name holds the data.
 - An unreadable newest catalog backup may block an indexer's start.
 - A low disk may refuse an import's lease, and so an import of only deletes.

@@ -62,3 +62,17 @@ The median goodput fell by 37%. All six runs failed the gate of 150 ms for answe
 | Disk in the last third, kB a document | 5.6; 5.5; 5.5 | 6.4; 6.4; 6.4 |
 
 No page was shifted, and no sampled answer was wrong. The median run took 57% more CPU time. The cause of the refusals was not investigated (K40).
+
+## All server fixes
+
+The commands of the first section compared 0.4.0 with `5a850d97` on the same kind of machine.
+
+| At 1,000 queries/s, in the order of the runs | 0.4.0 | `5a850d97` |
+|---|---|---|
+| Cores of all nodes | 2.83; 2.90; 2.87 | 4.73; 5.21; 4.54 |
+| Keyword readers | 0.78; 0.81; 0.77 | 1.36; 1.55; 1.31 |
+| Vector readers | 0.85; 0.83; 0.83 | 1.93; 2.07; 1.85 |
+| Query p99, ms | 24; 22; 22 | 38; 54; 36 |
+| Write p99, ms | 70; 69; 68 | 77; 92; 77 |
+
+The median CPU use rose by 65%. Nothing was refused, and none of each run's 24 sampled answers was wrong.

@@ -12,3 +12,6 @@ and the documents that were live at its end came back.
 **Cost.** Such a history segment is listed as lost if it needs patches or versions whose preceding segments are gone.
 
 **Test.** `AcceptedLossTest.repairOfAHistorySegmentWithinALostRangeRevivesNoDocument`.
+
+**Not verified.** The tester derived the symptom from the code, and that test passes without the fix too. The tester's script passes, but its repair now uses
+the segment's intact files, so nothing has exercised the new condition.

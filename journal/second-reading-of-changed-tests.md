@@ -13,3 +13,5 @@ The independent tester of the broker's fixes read 14 tests and scenarios that lo
 | P9 | The copy hold shortens the time that indexers have for an erasure. |
 | P11 | Its limit no longer names the size of a large response. |
 | The goal for single faults | It is described as not met near capacity. |
+
+The tester of the import fixes added two: `pinned-cursors` ignores retryable errors while it follows the feed, and `FencedWriterTest` no longer checks that a slow lease search is interrupted.

@@ -32,15 +32,14 @@ and D numbers are disagreements between documents.
 | K66, K67; the cause is shown in simulation only, and two fixes failed | `ReadQueueTest` | [entry](k66-shedding-sustains-itself.md) |
 | K41: refusals after an outage; shown in simulation | `ReadQueueTest` | [entry](k41-refusals-after-an-outage.md) |
 | K39's scenario, R3, K40, K69: refusals and latency near capacity | `AvailabilityTest` | [entry](scenario-runs-of-0.5.0.md) |
+| `waiting_results_hold_permit` | `WaitingSearchPermitTest` | [entry](waiting-results-hold-permit.md) |
+| `collection_takes_two_memory_shares` | `MemoryBudgetTest` | [entry](collection-takes-two-memory-shares.md) |
+| `lost_legacy_segment_refuses_later_collections` | `LostSegmentTest` | [entry](lost-legacy-segment-refuses-later-collections.md) |
 
 ## Open, without a test
 
 | Bug | State |
 |---|---|
-| `import_checkpoint_crosses_restore`, `versioned_import_snapshot_expires` | A checkpoint has no commit timestamp, and the snapshot that reads a batch back can expire |
-| `waiting_results_hold_permit` | Caused by a fix; [entry](waiting-results-hold-permit.md) |
-| `collection_takes_two_memory_shares` | [Entry](collection-takes-two-memory-shares.md) |
-| `lost_legacy_segment_refuses_later_collections` | [Entry](lost-legacy-segment-refuses-later-collections.md) |
 | `restore_across_upgrade_loses_history`, with a copy from before both the upgrade and a loss | [Entry](restore-across-upgrade-loses-history.md) |
 | `compacted_log_blocks_repair`, for `rows` and `text` files | [Entry](compacted-log-blocks-repair.md) |
 
@@ -201,6 +200,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [idle_compaction_passes_restore_check](idle-compaction-passes-restore-check.md) | `AbandonedShardsTest` |
 | [idle_cut_off_indexer_holds_log](idle-cut-off-indexer-holds-log.md) | `StoreInventoryTest` |
 | [idle_priority_process_starves_flushes](pacing-delays-steady-flushes.md) | `DeferrableWorkShareTest` |
+| [import_checkpoint_crosses_restore](import-checkpoint-crosses-restore.md) | `ImportOutageTest` |
 | [import_downloads_feed_on_slow_link](import-lease-search-on-slow-link.md) | `FencedWriterTest` |
 | [import_extra_empty_cell](import-extra-empty-cell.md) | `InputFormatsTest` |
 | [import_false_refusals](import-false-refusals.md) | `InputFormatsTest` |
@@ -277,6 +277,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [two_stalled_indexers_block_third](two-stalled-indexers-block-third.md) | `PlacementPlannerTest` |
 | [unlinked_file_never_scrubbed](unlinked-file-never-scrubbed.md) | `DamagedMappingTest` |
 | [unreadable_object_aborts_inventory](unreadable-object-aborts-inventory.md) | `StoreInventoryTest` |
+| [versioned_import_snapshot_expires](versioned-import-snapshot-expires.md) | `ImportOutageTest` |
 | [wait_healthy_ignores_low_log_disk](wait-healthy-ignores-low-log-disk.md) | `ClusterHealthTest` |
 | [waiting_filters_refuse_other_collections](waiting-filters-refuse-other-collections.md) | `StalledClientTest` |
 

@@ -9,3 +9,9 @@ import fixes found that a rule between rows still became a document, because onl
 outer `|` now skips a rule on any line, if a cell has at least three dashes.
 
 **Test.** `InputFormatsTest.skipsTheRuleOfAMarkdownTable` and `skipsARuleBetweenTheRowsOfAMarkdownTable`.
+
+## A table without outer bars
+
+The independent tester of the clients found that such a table still gave a document `---` for a rule between rows, or for one after a blank line below the header.
+A file with the delimiter `|` now skips later rules if its header has one, and blank lines below a header are ignored.
+The test is `skipsTheRulesOfAMarkdownTableWithoutOuterBars`.

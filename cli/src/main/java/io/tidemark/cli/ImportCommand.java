@@ -231,7 +231,7 @@ public final class ImportCommand implements Callable<Integer> {
         try (ProgressReporter _ = new ProgressReporter(errors, counts::getRowCount)) {
             try {
                 for (ImportInput input : inputs) {
-                    reader.readOperations(input.getName(), input.openStream(), target);
+                    reader.readOperations(input, target);
                 }
             } finally {
                 // Also after a bad row, so that exactly the rows before it are imported.

@@ -135,7 +135,7 @@ public record ColumnMapping(
         }
         JsonNode value = takeField(row.fields(), column, unusedFields);
         for (Map.Entry<String, JsonNode> field : unusedFields.entrySet()) {
-            if (value == null && isAttributeObject(field.getKey(), field.getValue())) {
+            if ((value == null || value.isNull()) && isAttributeObject(field.getKey(), field.getValue())) {
                 Map<String, JsonNode> members = new LinkedHashMap<>();
                 field.getValue().forEachEntry(members::put);
                 value = takeField(new LinkedHashMap<>(members), column, members);

@@ -41,8 +41,11 @@ final class CsvRowReader {
     private @Nullable Row deferredRow;
 
     private boolean isPsqlAligned;
+    private boolean hasHeaderRule;
     private boolean previousIdEndsWithPlus;
+    /** The last line of the latest header, or of the blank lines below it. */
     private long latestHeaderLineNumber;
+
     private boolean previousIdHasDigit;
 
     private CsvRowReader(String fileName, CsvHeader header, Consumer<Row> sink) {
@@ -169,9 +172,17 @@ final class CsvRowReader {
                 && PSQL_DECORATION.matcher(cells.getFirst()).matches();
         boolean followsHeader = lineNumber == latestHeaderLineNumber + 1;
         isPsqlAligned |= isPsqlDecoration && followsHeader;
-        if (isPsqlDecoration
-                || ((followsHeader || mayBeMarkdownRule(cells)) && isHeaderRule(cells))
-                || cells.stream().allMatch(String::isBlank)) {
+        if (cells.stream().allMatch(String::isBlank)) {
+            if (followsHeader) {
+                latestHeaderLineNumber = lineNumber;
+            }
+            return;
+        }
+        if (isPsqlDecoration) {
+            return;
+        }
+        if ((followsHeader || mayBeMarkdownRule(cells)) && isHeaderRule(cells)) {
+            hasHeaderRule |= followsHeader;
             return;
         }
         if (header.isRepeatedBy(cells)) {
@@ -219,7 +230,7 @@ final class CsvRowReader {
 
     /** Cells of one or two dashes may be placeholders in a data row. */
     private boolean mayBeMarkdownRule(List<String> cells) {
-        return header.names.getFirst().isEmpty()
+        return (header.names.getFirst().isEmpty() || hasHeaderRule)
                 && header.format.getDelimiterString().equals("|")
                 && cells.stream().anyMatch(cell -> cell.contains("---"));
     }

@@ -8,6 +8,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
@@ -33,15 +34,36 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
 
     /** Closes {@code input}. Throws {@link ImportException} at the first bad row. */
     public void readOperations(String fileName, InputStream input, OperationSink sink) {
+        readOperations(fileName, input, sink, () -> false);
+    }
+
+    /** Throws {@link ImportException} at the first bad row. */
+    public void readOperations(ImportInput input, OperationSink sink) throws IOException {
+        readOperations(
+                input.getName(), input.openStream(), sink, () -> input.isRegularFile() && containsRVector(input));
+    }
+
+    private void readOperations(
+            String fileName, InputStream input, OperationSink sink, BooleanSupplier vectorLookahead) {
         RangeCellCheck rangeCheck = new RangeCellCheck(mapping);
         readRows(
                 fileName,
                 input,
                 row -> {
-                    rangeCheck.checkRow(row);
+                    rangeCheck.checkRow(row, vectorLookahead);
                     sink.addOperation(mapping.mapRow(row));
                 },
                 sink);
+    }
+
+    private boolean containsRVector(ImportInput file) {
+        RangeCellCheck lookahead = new RangeCellCheck(mapping);
+        try {
+            readRows(file.getName(), file.openStream(), lookahead::recordRow, _ -> {});
+        } catch (ImportException | IOException _) {
+            // The import reports an unreadable row after it has written the rows before it.
+        }
+        return lookahead.hasRVector();
     }
 
     /**

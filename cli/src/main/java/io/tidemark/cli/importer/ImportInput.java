@@ -46,8 +46,13 @@ public final class ImportInput implements Closeable {
         return isStandardInput() ? standardInput : Files.newInputStream(Path.of(argument));
     }
 
+    /** Returns whether each {@link #openStream} returns an independent stream. */
+    boolean isRegularFile() {
+        return !isStandardInput() && Files.isRegularFile(Path.of(argument));
+    }
+
     InputStream openPreview() throws IOException {
-        if (!isStandardInput() && Files.isRegularFile(Path.of(argument))) {
+        if (isRegularFile()) {
             return openStream();
         }
         preview = new Preview(

@@ -1,6 +1,7 @@
 package io.tidemark.cli.importer;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class RangeCellCheck {
     private static final Pattern RANGE = Pattern.compile("(?:0|-?[1-9][0-9]*+):(?:0|-?[1-9][0-9]*+)");
 
+    private record RangeCell(String location, String description) {}
+
     private final List<String> listColumnNames;
     private boolean hasRVector;
-    private @Nullable ImportException firstRangeRefusal;
+    private @Nullable RangeCell firstRange;
 
     RangeCellCheck(ColumnMapping mapping) {
         listColumnNames = mapping.attributeColumns().stream()
@@ -22,7 +25,27 @@ final class RangeCellCheck {
                 .toList();
     }
 
-    void checkRow(Row row) {
+    /** @param vectorLookahead returns whether the file is known to have an R vector; called at most once, at the first range */
+    void checkRow(Row row, BooleanSupplier vectorLookahead) {
+        boolean isRangeImported = firstRange != null;
+        recordRow(row);
+        RangeCell range = firstRange;
+        if (range != null && (hasRVector || (!isRangeImported && vectorLookahead.getAsBoolean()))) {
+            throw new ImportException(
+                    range.location(),
+                    range.description()
+                            + (isRangeImported
+                                    ? ". It was imported as one string, with the rows before " + row.formatLocation()
+                                            + "; delete any checkpoint file, and raise the row's version if it has one"
+                                    : ""));
+        }
+    }
+
+    boolean hasRVector() {
+        return hasRVector;
+    }
+
+    void recordRow(Row row) {
         if (listColumnNames.isEmpty()) {
             return;
         }
@@ -31,15 +54,12 @@ final class RangeCellCheck {
                 recordCell(row, name, value.stringValue().strip());
             }
         });
-        if (hasRVector && firstRangeRefusal != null) {
-            throw firstRangeRefusal;
-        }
     }
 
     private void recordCell(Row row, String name, String cell) {
         hasRVector |= ListCells.isRVector(cell);
-        if (firstRangeRefusal == null && RANGE.matcher(cell).matches()) {
-            firstRangeRefusal = new ImportException(
+        if (firstRange == null && RANGE.matcher(cell).matches()) {
+            firstRange = new RangeCell(
                     row.formatLocation(),
                     "attribute '" + name + "' is " + cell + ", which is either a range of integers or one string in a"
                             + " file with R's vectors; write each element, as in c(1, 2, 3) or c(\"1:3\")");

@@ -408,4 +408,34 @@ class InputFormatsTest {
     void readsALastPsqlRowThatEndsWithAPlus() throws IOException {
         assertThat(readDocuments(" id | text\n----+------\n 1 | C++\n")).containsExactly(new Document("1", "C++"));
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r\r\n"})
+    void skipsTheRulesOfAMarkdownTableWithoutOuterBars(String lineEnd) throws IOException {
+        assertThat(readDocuments("id | text\n--- | ---\n1 | a\n--- | ---\n- | -\n".replace("\n", lineEnd)))
+                .extracting(Document::id)
+                .containsExactly("1", "-");
+    }
+
+    @Test
+    void keepsARowOfDashesInAFileWithoutAHeaderRule() throws IOException {
+        assertThat(readDocuments("id|text\n1|a\n---|---\n"))
+                .extracting(Document::id)
+                .containsExactly("1", "---");
+    }
+
+    @Test
+    void readsANestedColumnWhoseTopLevelFieldIsNull() {
+        String rows =
+                "{'id':1,'deleted':null,'text':'a','attributes':{'deleted':true}}{'id':2,'text':null,'attributes':{'text':'b'}}";
+        ColumnMapping deletedMapping =
+                new ColumnMapping("id", List.of("text"), List.of(), List.of(), new FeedColumns(null, null, "deleted"));
+
+        new DocumentReader(deletedMapping, UTF_8)
+                .readOperations(
+                        "file", new ByteArrayInputStream(rows.replace('\'', '"').getBytes(UTF_8)), operations::add);
+
+        assertThat(operations).extracting(Operation::isDelete).containsExactly(true, false);
+        assertThat(operations.getLast().document()).isEqualTo(new Document("2", "b"));
+    }
 }

@@ -10,6 +10,7 @@ import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.Document;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -341,6 +342,7 @@ class LimitsTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "large_writes_refused_on_slow_cores", message = "refused large writes", intermittent = true)
     void batchOfWritesThatAreLargeOnlyTogether() {
         createCollection(Map.of("partitions", 1));
         Map<String, Object> write = Map.of(
@@ -366,6 +368,8 @@ class LimitsTest {
         }
         commitWrite("deletes", List.of("missing"));
         assertThat(countMatches(Map.of("and", List.of()))).isEqualTo(1);
+        // Last, so that the expected failure hides no other assertion.
+        assertThat(refusals).as("refused large writes").isEmpty();
     }
 
     @Test

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The manual's procedure for a damaged object store, on segments that have left the log. Only the last case writes. The others
+ * The manual's procedure for a damaged object store, on segments that have left the log. Only the last two cases write. The others
  * therefore find one segment, which no merge can replace while it is damaged.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -122,6 +122,35 @@ class DamagedStoreTest {
         Files.delete(getIndexerCache());
         waitUntilRepaired();
 
+        restartReadersAndVerifyHits();
+    }
+
+    /** Either the merge or a repair replaces the damaged segments, so the status need not show the damage. */
+    @Test
+    @Order(4)
+    void rebuildsIndexFilesThatAreLostWhileAMergeIsPending() throws IOException {
+        client.createCollection("notes");
+        // As many rows as the articles have, so that MergePolicy merges their segments after the flush.
+        client.write(
+                "notes",
+                WriteRequest.ofUpserts(IntStream.range(0, 4000)
+                                .mapToObj(index -> new Document("n" + index, "note w" + index))
+                                .toList())
+                        .withTimeoutMs(30_000));
+        deleteAllCopies("*.{keyword,vec}");
+
+        waitUntilAsserted(() -> assertThat(client.getStatus().deltaRowCount()).isZero());
+        restartReadersAndVerifyHits();
+        waitUntilRepaired();
+        waitUntilAsserted(() -> {
+            assertThat(client.getStatusJson().at("/partitions/0/segment_count").asInt())
+                    .isOne();
+            assertThat(client.getCollection("notes").documentCount()).isEqualTo(4000);
+        });
+        assertThat(client.search(COLLECTION, SEARCH).hits()).isEqualTo(expectedHits);
+    }
+
+    private static void restartReadersAndVerifyHits() throws IOException {
         for (String lane : List.of("keyword", "vector")) {
             String reader = client.getStatusJson()
                     .at("/partitions/0/" + lane + "_readers")
@@ -174,6 +203,9 @@ class DamagedStoreTest {
                 .isInstanceOfSatisfying(
                         TidemarkClientException.class,
                         e -> assertThat(e.getCode()).isEqualTo("snapshot_expired"));
+        assertThatThrownBy(() -> client.checkChangesReadable("tickets", loadTs))
+                .as("the error by which an import recognizes a loss, for a range that has left the log")
+                .hasMessageContaining("do not show the loss");
         writeAndTruncate("tickets", upserts);
         waitUntilAsserted(() ->
                 assertThat(client.getCollection("tickets").documentCount()).isEqualTo(1100));

@@ -70,6 +70,8 @@ public final class WriteService {
             Collection collection = collections.getCurrentCollection(name, deadline);
             Epochs.checkNotSkipped(view.getEpochHistory(), "after_ts", afterTs);
             checkNoDropAfter(collection, afterTs);
+            // The log refuses a truncated range with a message that does not name the loss.
+            checkNoLoss(collection, afterTs);
             // Nothing commits before the creation, so that part of the range need not be in the log.
             ChangePage page = log.readChanges(
                     collection.getId(),
@@ -86,7 +88,7 @@ public final class WriteService {
         }
     }
 
-    /** An accepted loss changes documents without a record in the log. Must follow the read, to cover its last cut. */
+    /** An accepted loss changes documents without a record in the log. Must also follow the read, to cover its last cut. */
     private void checkNoLoss(Collection collection, long afterTs) {
         for (int partition : Partitioning.listPartitions(collection, view.getPartitionCount())) {
             long lossTs = AcceptedLosses.findLatestLoss(view.getManifest(partition), collection)

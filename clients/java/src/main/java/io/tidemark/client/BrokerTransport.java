@@ -74,7 +74,8 @@ final class BrokerTransport implements AutoCloseable {
         for (int attempt = 1; ; attempt++) {
             long retryAfterMs = 0;
             try {
-                BrokerConnection.Response response = sendCall(call, body);
+                BrokerConnection.Response response =
+                        call.method().equals("HEAD") ? sendHeadCall(call) : sendCall(call, body);
                 retryAfterMs = response.retryAfterMs();
                 return parseResponse(call, response, responseType);
             } catch (TidemarkClientException failure) {
@@ -95,6 +96,13 @@ final class BrokerTransport implements AutoCloseable {
             Thread.currentThread().interrupt();
             throw failure;
         }
+    }
+
+    /** A response to HEAD has no body. Success gets an empty JSON object, and an error is read with a GET. */
+    private BrokerConnection.Response sendHeadCall(Call call) {
+        return sendCall(call, new byte[0]).status() == 200
+                ? new BrokerConnection.Response(200, 0, new byte[] {'{', '}'})
+                : sendCall(new Call("GET", call.path(), null, call.timeoutMs(), true), new byte[0]);
     }
 
     private BrokerConnection.Response sendCall(Call call, byte[] body) {

@@ -183,8 +183,16 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** Returns about {@code limit} write requests that committed after {@code afterTs}. */
     public ChangesResponse getChanges(String collection, long afterTs, int limit) {
-        String path = formatPath(collection, "/changes?after_ts=" + afterTs + "&limit=" + limit);
-        return executeRepeatable("GET", path, null, ChangesResponse.class);
+        return executeRepeatable("GET", formatChangesPath(collection, afterTs, limit), null, ChangesResponse.class);
+    }
+
+    /** Throws what {@link #getChanges} would throw for {@code afterTs}, without the download of a change. */
+    public void checkChangesReadable(String collection, long afterTs) {
+        var _ = executeRepeatable("HEAD", formatChangesPath(collection, afterTs, 1), null, JsonNode.class);
+    }
+
+    private static String formatChangesPath(String collection, long afterTs, int limit) {
+        return formatPath(collection, "/changes?after_ts=" + afterTs + "&limit=" + limit);
     }
 
     /** Pins a snapshot that has every acknowledged write. A retry may leave a second pin, which ends with its TTL. */

@@ -32,6 +32,7 @@ class TidemarkClientTest {
 
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
     private final List<String> requestBodies = new CopyOnWriteArrayList<>();
+    private final List<String> requestMethods = new CopyOnWriteArrayList<>();
     private HttpServer server;
     private URI broker;
     private TidemarkClient client;
@@ -43,7 +44,10 @@ class TidemarkClientTest {
             try (exchange) {
                 requestBodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
                 Reply reply = replies.remove();
-                if (reply.status() != 0) {
+                requestMethods.add(exchange.getRequestMethod());
+                if (exchange.getRequestMethod().equals("HEAD")) {
+                    exchange.sendResponseHeaders(reply.status(), -1);
+                } else if (reply.status() != 0) {
                     exchange.sendResponseHeaders(reply.status(), 0);
                     exchange.getResponseBody().write(reply.body().getBytes(StandardCharsets.UTF_8));
                 }
@@ -58,6 +62,18 @@ class TidemarkClientTest {
     void stopServer() {
         client.close();
         server.stop(0);
+    }
+
+    @Test
+    void checksChangesWithHeadAndReadsOnlyAnErrorWithGet() {
+        Reply refusal = new Reply(
+                410, "{\"error\": {\"code\": \"snapshot_expired\", \"message\": \"a loss\", \"retryable\": false}}");
+        replies.addAll(List.of(new Reply(200, ""), refusal, refusal));
+
+        client.checkChangesReadable("c", 7);
+        assertThatThrownBy(() -> client.checkChangesReadable("c", 1)).hasMessageContaining("a loss");
+
+        assertThat(requestMethods).containsExactly("HEAD", "HEAD", "GET");
     }
 
     @Test

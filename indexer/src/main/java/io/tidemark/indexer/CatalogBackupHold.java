@@ -1,5 +1,7 @@
 package io.tidemark.indexer;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.node.Settings;
 import io.tidemark.storage.ObjectStore;
@@ -18,10 +20,19 @@ import java.util.concurrent.TimeUnit;
 /**
  * Keeps the catalog backup that was the newest at the start of each minute, and its segments, for {@link
  * Settings#computeStoreCopyHold}. A copy of the store that begins within that minute then has all that {@code tidemark
- * recover} needs. The choice depends only on the keys, so all indexers agree on it. Not thread-safe.
+ * recover} needs. Beyond {@link Settings#MAX_DENSE_COPY_HOLD}, it keeps one backup of each {@link
+ * Settings#SPARSE_COPY_HOLD_INTERVAL}, from whose segments the log completes a longer copy.
+ *
+ * <p>The choice depends only on the keys, so all indexers agree on it. Not thread-safe.
  */
 final class CatalogBackupHold {
     private static final long INTERVAL_MICROS = TimeUnit.MICROSECONDS.convert(Settings.STORE_COPY_MARGIN);
+    private static final long MAX_DENSE_MICROS = TimeUnit.MICROSECONDS.convert(Settings.MAX_DENSE_COPY_HOLD);
+    private static final long SPARSE_INTERVAL_MICROS =
+            TimeUnit.MICROSECONDS.convert(Settings.SPARSE_COPY_HOLD_INTERVAL);
+
+    /** Most segments are in many backups. */
+    private final Interner<String> segmentKeyInterner = Interners.newWeakInterner();
 
     private final ObjectStore store;
     private final long durationMicros;
@@ -36,12 +47,24 @@ final class CatalogBackupHold {
     Set<String> selectBackupKeys(List<String> backupKeys, long ts) {
         NavigableSet<String> keys = new TreeSet<>(backupKeys);
         Set<String> heldKeys = new HashSet<>();
-        for (long startTs = ts - ts % INTERVAL_MICROS;
-                startTs > ts - durationMicros && !keys.isEmpty();
-                startTs -= INTERVAL_MICROS) {
-            heldKeys.add(Objects.requireNonNullElse(keys.floor(CatalogBackups.formatKey(startTs)), keys.first()));
+        addIntervalKeys(keys, ts, INTERVAL_MICROS, Math.min(durationMicros, MAX_DENSE_MICROS), heldKeys);
+        if (durationMicros > MAX_DENSE_MICROS) {
+            addIntervalKeys(keys, ts, SPARSE_INTERVAL_MICROS, durationMicros, heldKeys);
         }
         return heldKeys;
+    }
+
+    private static void addIntervalKeys(
+            NavigableSet<String> keys, long ts, long intervalMicros, long holdMicros, Set<String> heldKeys) {
+        for (long startTs = ts - ts % intervalMicros;
+                startTs > ts - holdMicros && !keys.isEmpty();
+                startTs -= intervalMicros) {
+            String key = Objects.requireNonNullElse(keys.floor(CatalogBackups.formatKey(startTs)), keys.first());
+            heldKeys.add(key);
+            if (key.equals(keys.first())) {
+                return;
+            }
+        }
     }
 
     /** Returns the object keys of the segments that are held at {@code ts}. */
@@ -51,9 +74,15 @@ final class CatalogBackupHold {
         for (String key : heldKeys) {
             if (!segmentKeysByBackupKey.containsKey(key)) {
                 CatalogBackup backup = CatalogBackups.readBackup(store, key);
-                segmentKeysByBackupKey.put(key, backup == null ? List.of() : CatalogBackups.listSegmentKeys(backup));
+                List<String> segmentKeys = backup == null ? List.of() : CatalogBackups.listSegmentKeys(backup);
+                segmentKeysByBackupKey.put(
+                        key,
+                        segmentKeys.stream().map(segmentKeyInterner::intern).toList());
             }
         }
-        return segmentKeysByBackupKey.values().stream().flatMap(List::stream).toList();
+        return segmentKeysByBackupKey.values().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
     }
 }

@@ -76,6 +76,13 @@ final class GarbageCollector {
                 store,
                 config.dataDirectory(),
                 config.settings().computeStoreCopyHold());
+        if (config.settings().computeStoreCopyHold().compareTo(config.settings().computeRequiredCopyHold()) < 0) {
+            LOG.warn(
+                    "max_erasure_delay limits the copy hold to {} s, but a copy of the store that takes all of"
+                            + " log_retention needs {} s; raise max_erasure_delay or lower snapshot_retention",
+                    config.settings().computeStoreCopyHold().toSeconds(),
+                    config.settings().computeRequiredCopyHold().toSeconds());
+        }
         this.inventory = inventory;
         Duration interval = Comparators.min(config.settings().flushInterval(), MAX_INTERVAL);
         this.loop = new StepLoop("indexer-gc", interval, this::collectGarbage);

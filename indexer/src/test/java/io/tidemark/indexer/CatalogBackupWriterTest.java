@@ -10,6 +10,7 @@ import io.tidemark.api.proto.EditManifests;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.node.Settings;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ class CatalogBackupWriterTest {
     @TempDir
     Path directory;
 
+    private Settings settings = Settings.parseOverrides(Map.of());
     private FakeCluster cluster;
     private CatalogBackupWriter writer;
 
@@ -130,12 +132,63 @@ class CatalogBackupWriterTest {
         assertThat(deletableKeys).hasSizeGreaterThanOrEqualTo(releasedKeys.size() - 9);
     }
 
+    @Test
+    void keepsTheInputsOfAMergeForACopyOfOverAnHour() throws IOException {
+        checkLongestCopies(Map.of("log_retention", "2h"));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator/store_copy_outlasts_erasure_delay", message = "the copied catalog backups")
+    void keepsTheInputsOfAMergeForACopyThatOutlastsAnErasure() throws IOException {
+        checkLongestCopies(Map.of("log_retention", "2h", "snapshot_retention", "1h", "max_erasure_delay", "150m"));
+    }
+
+    /** Each minute, a merge replaces the only segment, and a copy begins that takes {@code log_retention} less two minutes. */
+    private void checkLongestCopies(Map<String, String> overrides) throws IOException {
+        settings = Settings.parseOverrides(overrides);
+        int copyMinuteCount = (int) settings.logRetention().toMinutes() - 2;
+        List<List<String>> listings = new ArrayList<>();
+        List<String> releasedKeys = new ArrayList<>();
+        for (int minute = 0; minute < copyMinuteCount + 35; minute++) {
+            listings.add(CatalogBackups.listKeys(cluster.store));
+            cluster.controller.commitCut(TimeUnit.MINUTES.toMicros(1), true);
+            String replacedName =
+                    cluster.controller.getManifest(0).getSegments(0).getName();
+            replaceSegments(0, List.of(replacedName), "segment" + minute);
+            releasedKeys.add(replacedName + ".rows");
+            if (minute % 50 == 0) {
+                writer = createWriter();
+            }
+            writer.updateBackup();
+            writer.deleteExpiredBackups();
+            if (listings.size() >= copyMinuteCount) {
+                assertCopyIsRestorable(listings.get(listings.size() - copyMinuteCount));
+            }
+        }
+
+        int holdMinuteCount = (int) settings.computeStoreCopyHold().toMinutes();
+        assertThat(writer.selectDeletableKeys(releasedKeys))
+                .containsAll(releasedKeys.subList(0, releasedKeys.size() - holdMinuteCount))
+                .as("all but the segments of 61 minutes and of 5 earlier intervals")
+                .hasSizeGreaterThanOrEqualTo(releasedKeys.size() - 66);
+    }
+
+    private void assertCopyIsRestorable(List<String> listedKeys) throws IOException {
+        List<String> copiedKeys = new ArrayList<>(listedKeys);
+        copiedKeys.retainAll(CatalogBackups.listKeys(cluster.store));
+        assertThat(copiedKeys).as("the copied catalog backups").isNotEmpty();
+        CatalogBackup backup = CatalogBackups.readBackup(cluster.store, copiedKeys.getLast());
+        assertThat(writer.selectDeletableKeys(CatalogBackups.listSegmentKeys(backup)))
+                .isEmpty();
+        assertThat(cluster.controller.getLatestCut().getTs()
+                        - backup.getManifests(0).getFlushedTs())
+                .as("the age of the oldest record that the restore needs from the log")
+                .isLessThan(TimeUnit.MICROSECONDS.convert(settings.computeEffectiveLogRetention()));
+    }
+
     private CatalogBackupWriter createWriter() {
         return new CatalogBackupWriter(
-                cluster.controller,
-                cluster.store,
-                directory.resolve("scratch"),
-                Settings.parseOverrides(Map.of()).computeStoreCopyHold());
+                cluster.controller, cluster.store, directory.resolve("scratch"), settings.computeStoreCopyHold());
     }
 
     private CatalogBackup readBackup() throws IOException {

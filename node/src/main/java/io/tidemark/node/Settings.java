@@ -46,8 +46,13 @@ public record Settings(
         long minFreeDiskBytes) {
     /** The log completes a copy of the store that is at most {@code log_retention} less two of these old. */
     public static final Duration STORE_COPY_MARGIN = Duration.ofMinutes(1);
-    /** Bounds the store's size and the controller's ledger under a {@code log_retention} of days. */
-    private static final Duration MAX_STORE_COPY_DURATION = Duration.ofHours(1);
+    /**
+     * For this part of {@link #computeStoreCopyHold}, the store keeps the segments of every minute. The limit bounds the
+     * store's size and the controller's ledger under a {@code log_retention} of days.
+     */
+    public static final Duration MAX_DENSE_COPY_HOLD = Duration.ofHours(1).plus(STORE_COPY_MARGIN);
+    /** For the rest of the hold, it keeps one catalog backup of each such interval, with its segments. */
+    public static final Duration SPARSE_COPY_HOLD_INTERVAL = Duration.ofMinutes(15);
 
     private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,8})(ms|s|m|h)");
     private static final Map<String, ChronoUnit> UNITS =
@@ -107,21 +112,54 @@ public record Settings(
 
     /**
      * Returns how long the store keeps a replaced object that a running copy needs: the duration of the longest copy, plus
-     * {@link #STORE_COPY_MARGIN} for the age of the copy's catalog backup.
+     * the age of the copy's catalog backup, as far as {@code max_erasure_delay} allows.
      */
     public Duration computeStoreCopyHold() {
-        return computeStoreCopyHold(logRetention);
+        return Collections.min(
+                List.of(computeRequiredCopyHold(), computeMaxErasureWait().minus(snapshotRetention)));
     }
 
-    private static Duration computeStoreCopyHold(Duration logRetention) {
-        Duration copyDuration = Collections.min(
-                List.of(logRetention.minus(STORE_COPY_MARGIN.multipliedBy(2)), MAX_STORE_COPY_DURATION));
-        return copyDuration.isPositive() ? copyDuration.plus(STORE_COPY_MARGIN) : Duration.ZERO;
+    /** Returns the hold that a copy needs if it takes {@code log_retention} less two of {@link #STORE_COPY_MARGIN}. */
+    public Duration computeRequiredCopyHold() {
+        return needsSparseCopyHold()
+                ? logRetention.minus(STORE_COPY_MARGIN.multipliedBy(2)).plus(SPARSE_COPY_HOLD_INTERVAL)
+                : computeDenseCopyHold();
+    }
+
+    /** Returns the part of {@link #computeStoreCopyHold} up to {@link #MAX_DENSE_COPY_HOLD}. */
+    public Duration computeDenseCopyHold() {
+        return computeDenseCopyHold(logRetention);
+    }
+
+    private static Duration computeDenseCopyHold(Duration logRetention) {
+        return logRetention.compareTo(STORE_COPY_MARGIN.multipliedBy(2)) > 0
+                ? Collections.min(List.of(logRetention.minus(STORE_COPY_MARGIN), MAX_DENSE_COPY_HOLD))
+                : Duration.ZERO;
+    }
+
+    private boolean needsSparseCopyHold() {
+        return logRetention.minus(STORE_COPY_MARGIN).compareTo(MAX_DENSE_COPY_HOLD) > 0;
+    }
+
+    /**
+     * Returns how long the log keeps a flushed record. The only complete set of segments in a long copy can precede the
+     * copy's start by {@link #SPARSE_COPY_HOLD_INTERVAL}, and the log must reach back to it.
+     */
+    public Duration computeEffectiveLogRetention() {
+        return needsSparseCopyHold()
+                ? Collections.min(List.of(logRetention.plus(SPARSE_COPY_HOLD_INTERVAL), computeMaxErasureWait()))
+                : logRetention;
     }
 
     /** Returns the duration of an erasure whose merges and deletions take no time. */
     public Duration computeErasureWait() {
-        return Collections.max(List.of(logRetention, snapshotRetention.plus(computeStoreCopyHold())));
+        return Collections.max(List.of(computeEffectiveLogRetention(), snapshotRetention.plus(computeStoreCopyHold())));
+    }
+
+    /** The sparse hold may take half of the time that {@code max_erasure_delay} leaves for an erasure's schedule and merges. */
+    private Duration computeMaxErasureWait() {
+        Duration denseWait = Collections.max(List.of(logRetention, snapshotRetention.plus(computeDenseCopyHold())));
+        return denseWait.plus(maxErasureDelay.minus(denseWait).dividedBy(2));
     }
 
     /** A default that is too short is added to the longer retention, so that long retentions need no further setting. */
@@ -130,7 +168,7 @@ public record Settings(
         String longestKey = Collections.max(
                 List.of("snapshot_retention", "log_retention"), Comparator.comparing(key -> getDuration(values, key)));
         Duration retention = getDuration(values, longestKey);
-        Duration hold = computeStoreCopyHold(getDuration(values, "log_retention"));
+        Duration hold = computeDenseCopyHold(getDuration(values, "log_retention"));
         Duration storeWait = getDuration(values, "snapshot_retention").plus(hold);
         boolean exceedsRetentions = delay.compareTo(retention) > 0;
         if (exceedsRetentions && delay.compareTo(storeWait) > 0) {

@@ -32,6 +32,30 @@ class ErasureSettingsTest {
     }
 
     @Test
+    void copyHoldAndLogFollowALongLogRetention() {
+        for (long hourCount : new long[] {2, 23, 24, 25, 876_000}) {
+            Settings settings = Settings.parseOverrides(Map.of("log_retention", hourCount + "h"));
+
+            assertThat(settings.computeStoreCopyHold()).hasMinutes(hourCount * 60 + 13);
+            assertThat(settings.computeEffectiveLogRetention()).hasMinutes(hourCount * 60 + 15);
+            assertThat(settings.computeErasureWait()).isLessThan(settings.maxErasureDelay());
+        }
+        Settings settings = Settings.parseOverrides(Map.of("log_retention", "62m"));
+        assertThat(settings.computeStoreCopyHold()).hasMinutes(61);
+        assertThat(settings.computeEffectiveLogRetention()).hasMinutes(62);
+    }
+
+    @Test
+    void sparseCopyHoldLeavesHalfOfTheRemainingDelayToErasures() {
+        Settings settings =
+                Settings.parseOverrides(Map.of("log_retention", "876000h", "snapshot_retention", "876000h"));
+
+        assertThat(settings.maxErasureDelay()).hasHours(876_024);
+        assertThat(settings.maxErasureDelay().minus(settings.computeErasureWait()))
+                .hasSeconds((24 * 60 - 61) * 30);
+    }
+
+    @Test
     void explicitDelayMustExceedBothRetentions() {
         assertThatThrownBy(() -> Settings.parseOverrides(Map.of("max_erasure_delay", "10m")))
                 .hasMessageContaining("is 10m and log_retention is 10m");

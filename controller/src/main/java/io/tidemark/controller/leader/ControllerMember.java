@@ -245,7 +245,7 @@ public final class ControllerMember {
                 .setSnapshotRetentionMicros(
                         TimeUnit.MICROSECONDS.convert(config.settings().snapshotRetention()))
                 .setLogRetentionMicros(
-                        TimeUnit.MICROSECONDS.convert(config.settings().logRetention()))
+                        TimeUnit.MICROSECONDS.convert(config.settings().computeEffectiveLogRetention()))
                 .setAreFlushesOutOfSpace(diskShortages.areFlushesOutOfSpace())
                 .setMaxPinnedLogBytes(config.settings().maxPinnedLogBytes())
                 .addAllMemberships(current.newMemberships)

@@ -41,7 +41,7 @@ record ErasureBlockers(
     List<Blocker> listBlockers(Erasure erasure) {
         List<Blocker> blockers = new ArrayList<>();
         addRetention(erasure, "snapshot_retention", settings.snapshotRetention(), blockers);
-        addRetention(erasure, "log_retention", settings.logRetention(), blockers);
+        addRetention(erasure, "log_retention", settings.computeEffectiveLogRetention(), blockers);
         addPins(erasure, blockers);
         if (blockers.isEmpty()) {
             streamLiveReports()
@@ -77,7 +77,7 @@ record ErasureBlockers(
     private void addPins(Erasure erasure, List<Blocker> blockers) {
         // A log file also holds the entries that followed the erasure until the shard closed it.
         long heldLogTs = streamLiveReports().anyMatch(report -> hasLogRecords(report, erasure))
-                ? computeRetentionLimit(settings.logRetention())
+                ? computeRetentionLimit(settings.computeEffectiveLogRetention())
                 : 0;
         for (Pin pin : retention.listPins()) {
             if (pin.getSnapshotTs() < erasure.getTs() || (pin.getHoldsChanges() && pin.getSnapshotTs() < heldLogTs)) {

@@ -8,7 +8,8 @@ import java.util.stream.Collectors;
 
 /**
  * Keeps the replaced segments that a running copy of the store may have listed, and that the log cannot rebuild. Such a copy
- * lacks their replacements. Nothing ends the hold early: erasures wait for it, and so do flushes on a full disk. See {@code
+ * lacks their replacements. Nothing ends the hold early: erasures wait for it, and so do flushes on a full disk. Beyond
+ * {@link Settings#MAX_DENSE_COPY_HOLD}, the indexers' {@code CatalogBackupHold} alone selects the held segments. See {@code
  * journal/slow-store-copy.md}.
  */
 record StoreCopyHold(HistoryRetention retention, Settings settings, long latestTs) {
@@ -22,7 +23,9 @@ record StoreCopyHold(HistoryRetention retention, Settings settings, long latestT
     }
 
     Set<String> listHeldSegments(MergeLineage lineage) {
-        return lineage.listRecordsAfter(computeReleasedTs()).stream()
+        long afterTs = retention.computeRetentionLimit(
+                latestTs, TimeUnit.MICROSECONDS.convert(settings.computeDenseCopyHold()));
+        return lineage.listRecordsAfter(afterTs).stream()
                 .flatMap(record -> record.getInputsList().stream()
                         .filter(input -> input.getAfterTs() < record.getTs() - LOGGED_MICROS))
                 .map(SegmentInfo::getName)

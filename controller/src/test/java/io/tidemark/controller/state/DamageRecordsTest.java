@@ -122,14 +122,6 @@ class DamageRecordsTest {
         assertInputIsHeldForMinutes(3);
     }
 
-    @Test
-    @ExpectedFailure(bug = "operator/store_copy_of_over_an_hour", message = "objects that a running copy has listed")
-    void keepsTheInputsOfAMergeForACopyOfOverAnHour() {
-        settings = Settings.parseOverrides(Map.of("log_retention", "2h"));
-        mergeOldSegment();
-        assertInputIsHeldForMinutes(113);
-    }
-
     private void assertInputIsHeldForMinutes(int minuteCount) {
         runForMinutes(minuteCount);
         assertThat(getGarbage().getObjectKeysList())

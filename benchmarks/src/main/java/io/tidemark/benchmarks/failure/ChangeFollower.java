@@ -16,13 +16,14 @@ final class ChangeFollower implements AutoCloseable {
     private final BoundedExecutor executor = new BoundedExecutor(1);
     private volatile boolean isClosed;
 
-    ChangeFollower(ReferenceMirror mirror, TidemarkClient client, String collection) {
+    /** @param ignoresRetryableErrors if false, any error that outlasts the retries of {@code client} fails {@link #close} */
+    ChangeFollower(ReferenceMirror mirror, TidemarkClient client, String collection, boolean ignoresRetryableErrors) {
         executor.submitTask(() -> {
             while (!isClosed) {
                 try {
                     mirror.copyChanges(collection, client.getStatus().watermarkTs());
                 } catch (TidemarkClientException failure) {
-                    if (!failure.getError().retryable()) {
+                    if (!ignoresRetryableErrors || !failure.getError().retryable()) {
                         throw failure;
                     }
                 }

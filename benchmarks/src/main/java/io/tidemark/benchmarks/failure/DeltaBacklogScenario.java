@@ -79,7 +79,8 @@ final class DeltaBacklogScenario extends Scenario {
         fillDeltas(testbed, verdict);
         testbed.mirror.applyRecordedWrites();
         Traffic traffic;
-        try (ChangeFollower _ = new ChangeFollower(testbed.mirror, testbed.client, MIRRORED_COLLECTION)) {
+        try (ChangeFollower _ = new ChangeFollower(
+                testbed.mirror, testbed.client, MIRRORED_COLLECTION, /* ignoresRetryableErrors= */ true)) {
             traffic = runPhases(testbed, verdict);
         }
         Map<String, TrialReport> reports = traffic.finishReplay();

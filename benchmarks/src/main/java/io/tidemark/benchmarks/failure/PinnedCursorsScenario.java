@@ -75,7 +75,8 @@ final class PinnedCursorsScenario extends Scenario {
         traffic.startReplay(cursorRate, List.of());
         traffic.runPhase("paging", EnumSet.allOf(Gate.class), () -> {
             String collection = testbed.workload.readCollections().getFirst().collection();
-            try (ChangeFollower _ = new ChangeFollower(testbed.mirror, testbed.client, collection);
+            try (ChangeFollower _ = new ChangeFollower(
+                            testbed.mirror, testbed.client, collection, /* ignoresRetryableErrors= */ false);
                     BoundedExecutor tasks = new BoundedExecutor(2)) {
                 tasks.submitTask(() -> cursors.runCursors(openingDuration));
                 tasks.submitTask(() -> restartNodes(testbed.cluster, verdict));

@@ -57,7 +57,7 @@ class ChangeFollowerTest {
 
     @Test
     void mirrorWithAFollowerReadsTheWholeFeedOfARunThatOutlastsTheRetention() {
-        try (ChangeFollower _ = new ChangeFollower(mirror, client, "tickets")) {
+        try (ChangeFollower _ = new ChangeFollower(mirror, client, "tickets", /* ignoresRetryableErrors= */ true)) {
             long expectedTs = watermarkTs.addAndGet(RETENTION_MICROS);
             ManagedCluster.waitUntil(
                     "a read of the feed", Duration.ofMinutes(1), () -> readThroughTs.get() == expectedTs);
@@ -74,6 +74,23 @@ class ChangeFollowerTest {
         watermarkTs.addAndGet(2 * RETENTION_MICROS);
 
         assertThatThrownBy(mirror::applyRecordedWrites).hasMessageContaining("snapshot_expired");
+    }
+
+    @Test
+    void strictFollowerFailsOnARetryableErrorThatOutlastsTheClientsRetries() {
+        AtomicLong refusalCount = new AtomicLong();
+        server.removeContext("/v1/collections/tickets/changes");
+        server.createContext("/v1/collections/tickets/changes", exchange -> {
+            refusalCount.incrementAndGet();
+            sendJson(exchange, 503, """
+                    {"error": {"code": "unavailable", "message": "The log has no leader", "retryable": true}}
+                    """);
+        });
+        ChangeFollower follower = new ChangeFollower(mirror, client, "tickets", /* ignoresRetryableErrors= */ false);
+        watermarkTs.incrementAndGet();
+        ManagedCluster.waitUntil("a refused read of the feed", Duration.ofMinutes(1), () -> refusalCount.get() > 0);
+
+        assertThatThrownBy(follower::close).hasMessageContaining("unavailable");
     }
 
     private void sendChanges(HttpExchange exchange) throws IOException {

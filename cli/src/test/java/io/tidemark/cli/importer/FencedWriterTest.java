@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -123,12 +122,21 @@ class FencedWriterTest {
     void waitsForTheWindowIfTheChangeFeedIsSlow() {
         writer.commitWrite(WRITE);
         long earlierDeadlineTs = lastDeadlineTs;
-        CompletableFuture<ChangesResponse> page =
-                new CompletableFuture<ChangesResponse>().orTimeout(1, TimeUnit.MINUTES);
-        FencedWriter nextWriter = createWriter(_ -> page.join(), Duration.ofMillis(50));
+        CompletableFuture<Boolean> isReadInterrupted = new CompletableFuture<>();
+        LongFunction<ChangesResponse> slowReader = afterTs -> {
+            try {
+                Thread.sleep(Duration.ofMinutes(1));
+                isReadInterrupted.complete(false);
+            } catch (InterruptedException _) {
+                isReadInterrupted.complete(true);
+            }
+            throw new IllegalStateException("The read after " + afterTs + " got no response");
+        };
+        // The timeout must let the search's thread start: a search that is canceled earlier reads nothing.
+        FencedWriter nextWriter = createWriter(slowReader, Duration.ofSeconds(5));
 
         assertThat(nextWriter.commitWrite(WRITE)).isGreaterThan(earlierDeadlineTs);
-        page.cancel(false);
+        assertThat(isReadInterrupted).succeedsWithin(Duration.ofSeconds(20)).isEqualTo(true);
     }
 
     @Test

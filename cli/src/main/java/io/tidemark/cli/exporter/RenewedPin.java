@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A pin that is renewed until it is closed. If the process dies, the pin ends with its TTL. */
-final class RenewedPin implements AutoCloseable {
+public final class RenewedPin implements AutoCloseable {
     private static final int RENEWALS_PER_TTL = 6;
 
     private final TidemarkClient client;
@@ -20,7 +20,7 @@ final class RenewedPin implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
     /** A null {@code snapshotTs} pins a snapshot that has every acknowledged write. */
-    RenewedPin(TidemarkClient client, @Nullable Long snapshotTs, Duration ttl, Consumer<String> warnings) {
+    public RenewedPin(TidemarkClient client, @Nullable Long snapshotTs, Duration ttl, Consumer<String> warnings) {
         this.client = client;
         this.warnings = warnings;
         pin = snapshotTs == null ? client.createPin(ttl) : client.createPin(ttl, snapshotTs);
@@ -32,7 +32,7 @@ final class RenewedPin implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
-    long getSnapshotTs() {
+    public long getSnapshotTs() {
         return pin.snapshotTs();
     }
 

@@ -2,6 +2,7 @@ package io.tidemark.cli.importer;
 
 import com.google.common.collect.Streams;
 import io.tidemark.api.Limits;
+import io.tidemark.cli.exporter.RenewedPin;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.ScanRequest;
 import io.tidemark.client.ScanResponse;
@@ -9,6 +10,7 @@ import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.VersionedDelete;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +37,10 @@ public interface StoredCollection {
     /** Reads the whole collection, because only a scan returns the versions of deleted ids. */
     void scanDeletes(Consumer<VersionedDelete> sink);
 
-    /** Lazily reads the versions of the documents and deletes, in an unspecified order. A document without one gives 0. */
+    /**
+     * Lazily reads the versions of the documents and deletes, in an unspecified order. A document without one gives 0. The
+     * caller must close the stream.
+     */
     Stream<Long> scanVersions();
 
     static Stream<Long> listVersions(List<StoredDocument> documents, List<VersionedDelete> deletes) {
@@ -58,6 +63,8 @@ public interface StoredCollection {
 
     /** A collection of a running cluster. */
     record Remote(TidemarkClient client, String name) implements StoredCollection {
+        private static final Duration PIN_TTL = Duration.ofMinutes(1);
+
         @Override
         public List<StoredDocument> getDocuments(GetRequest request) {
             return client.getDocuments(name, request.withTimeoutMs(Limits.MAX_TIMEOUT_MS))
@@ -92,7 +99,13 @@ public interface StoredCollection {
 
         @Override
         public Stream<Long> scanVersions() {
-            return Streams.stream(scanPages()).flatMap(page -> listVersions(page.documents(), page.deletes()));
+            // The scan can outlast snapshot_retention. It fails if its snapshot expires, so pin warnings are dropped.
+            RenewedPin pin = new RenewedPin(client, null, PIN_TTL, _ -> {});
+            ScanRequest request =
+                    ScanRequest.DEFAULT.withSnapshotTs(pin.getSnapshotTs()).withTimeoutMs(Limits.MAX_TIMEOUT_MS);
+            return Streams.stream(client.scanPages(name, request))
+                    .flatMap(page -> listVersions(page.documents(), page.deletes()))
+                    .onClose(pin::close);
         }
 
         private Iterable<ScanResponse> scanPages() {

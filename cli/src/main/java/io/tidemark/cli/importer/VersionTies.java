@@ -1,6 +1,5 @@
 package io.tidemark.cli.importer;
 
-import com.google.common.base.Suppliers;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
@@ -14,7 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +26,7 @@ final class VersionTies {
     /** Forgetting a row can cause a refusal, but never a wrong result. */
     private static final int MAX_REMEMBERED_COUNT = 200_000;
 
-    private static final int VERSION_SAMPLE_SIZE = 1_000;
-
-    /** Its version shows a later import that the collection's dates have fractions, if no row's version does. */
+    /** Its version shows a later import that the collection's dates have fractions. A row's version can be replaced. */
     private static final VersionedDelete PRECISION_RECORD = new VersionedDelete("_tidemark_import_finer_dates", 1);
 
     /** @param isConfirmed false while the id is known to be deleted, but not at which version */
@@ -47,31 +44,43 @@ final class VersionTies {
     /** Once set, a date without a fraction is exact: its source omits a fraction of zero. */
     private volatile boolean hasFinerDates;
 
-    /** As {@link #hasFinerDates}, for a sample of the collection's versions. */
-    private final Supplier<Boolean> hasStoredFractions;
+    /** As {@link #hasFinerDates}, for the collection's versions. Guarded by this. */
+    private boolean hasStoredFractions;
 
-    private volatile boolean hasCommittedFraction;
+    /** {@link #hasStoredFractions} covers the commits through this timestamp. Guarded by this. */
+    private long scannedTs;
+
+    private volatile boolean hasCommittedPrecisionRecord;
 
     VersionTies(StoredCollection collection) {
         this.collection = collection;
-        hasStoredFractions = Suppliers.memoize(
-                () -> collection.scanVersions().limit(VERSION_SAMPLE_SIZE).anyMatch(VersionTies::hasFraction));
     }
 
     private static boolean hasFraction(@Nullable Long versionMs) {
         return versionMs != null && versionMs % 1_000 != 0;
     }
 
-    private static boolean containsFraction(List<Operation> operations) {
-        return operations.stream()
-                .anyMatch(operation -> hasFraction(operation.document().version()));
+    /** The {@link #PRECISION_RECORD} precedes the row that needs it, so any scan after that row's commit finds it. */
+    private synchronized boolean mayHaveFinerDate(StoredDocument stored) {
+        if (!hasStoredFractions && stored.commitTs() > scannedTs) {
+            long latestTs = collection.getLatestTs();
+            try (Stream<Long> versions = collection.scanVersions()) {
+                hasStoredFractions = versions.anyMatch(VersionTies::hasFraction);
+            }
+            scannedTs = latestTs;
+        }
+        return hasStoredFractions;
     }
 
-    /** Returns the write that must precede {@code operations} if their finer dates would all be stored as whole seconds. */
+    private static boolean needsPrecisionRecord(List<Operation> operations) {
+        return operations.stream()
+                .anyMatch(operation -> hasFinerDate(operation)
+                        && !hasFraction(operation.document().version()));
+    }
+
+    /** Returns the write that must precede {@code operations} if a finer date would be stored as a whole second. */
     Optional<WriteRequest> createPrecisionRequest(List<Operation> operations) {
-        return hasCommittedFraction
-                        || containsFraction(operations)
-                        || operations.stream().noneMatch(VersionTies::hasFinerDate)
+        return hasCommittedPrecisionRecord || !needsPrecisionRecord(operations)
                 ? Optional.empty()
                 : Optional.of(WriteRequest.ofDeletes(List.of()).plusVersionedDeletes(List.of(PRECISION_RECORD)));
     }
@@ -122,7 +131,7 @@ final class VersionTies {
                 return true;
             }
         }
-        if (delete.hasVersionOf(stored) && (hasExactDate(delete) || hasStoredFractions.get())) {
+        if (stored != null && delete.hasVersionOf(stored) && (hasExactDate(delete) || mayHaveFinerDate(stored))) {
             addTie(delete.getId(), new Tie(rank, delete.formatLocation(), batch.getStart(), true));
             return false;
         }
@@ -131,8 +140,8 @@ final class VersionTies {
 
     /** @param versionsById the versions of the live documents at {@code commitTs} */
     void addCommit(Batch batch, List<Operation> operations, long commitTs, Map<String, StoredDocument> versionsById) {
-        if (containsFraction(operations)) {
-            hasCommittedFraction = true;
+        if (needsPrecisionRecord(operations)) {
+            hasCommittedPrecisionRecord = true;
         }
         Map<String, StoredDocument> contentsById = collection.getDocumentsById(
                 operations.stream()

@@ -113,11 +113,21 @@ class VersionedImportTest {
     }
 
     @Test
-    void anotherVersionWithAFractionReplacesThePrecisionRecord() {
+    void versionsWithFractionsNeedNoPrecisionRecord() {
+        importRows(1, "2026-03-04 10:00:07.123456+00,b,other,false\n");
+
+        assertThat(collection.scanVersions()).hasSize(1);
+    }
+
+    @Test
+    void olderDeleteWithoutAFractionFailsAfterTheOtherFractionsAreReplaced() {
         importRows(
                 10, "2026-03-04 10:00:00.000456+00,a,stored,false\n", "2026-03-04 10:00:07.123456+00,b,other,false\n");
+        assertThatThrownBy(() -> importRows(1, "2026-03-04 10:00:00+00,a,,true\n"))
+                .hasMessageContaining("same millisecond");
 
-        assertThat(collection.scanVersions()).hasSize(2);
+        importRows(1, "2026-03-04 10:00:08+00,b,replaced,false\n");
+
         assertThatThrownBy(() -> importRows(1, "2026-03-04 10:00:00+00,a,,true\n"))
                 .hasMessageContaining("same millisecond");
     }
@@ -128,7 +138,6 @@ class VersionedImportTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "clients/import_older_delete_wins", message = "Expecting code to raise a throwable")
     void olderDeleteWithoutAFractionFailsAmongManyDatesInWholeSeconds() {
         importRows(
                 1000,
@@ -137,6 +146,17 @@ class VersionedImportTest {
                         .toArray(String[]::new));
 
         checkOlderDeleteWithoutAFraction();
+    }
+
+    /** Release 0.4.0 sent this same request for the dates 10:00:00.000456 and 10:00:00. */
+    @Test
+    @ExpectedFailure(bug = "clients/import_older_delete_wins", message = "Expecting code to raise a throwable")
+    void olderDeleteWithoutAFractionFailsForARowOfAnEarlierRelease() {
+        long version = Instant.parse("2026-03-04T10:00:00.000456Z").toEpochMilli();
+        collection.commitWrite(WriteRequest.ofUpserts(List.of(new Document("a", "stored").withVersion(version))));
+
+        assertThatThrownBy(() -> importRows(1, "2026-03-04 10:00:00+00,a,,true\n"))
+                .hasMessageContaining("same millisecond");
     }
 
     private void checkOlderDeleteWithoutAFraction() {

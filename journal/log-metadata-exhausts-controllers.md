@@ -18,4 +18,4 @@ restarted from that snapshot, and writes resumed once `log_retention` was lowere
 count with that of a restored snapshot at every entry.
 
 **Cost.** A cluster whose heap is too small for its `log_retention` refuses writes until records expire or an operator acts. The list of
-replaced objects is not counted; the copy hold keeps it for at most 61 minutes.
+replaced objects is not counted; after 61 minutes, the copy hold keeps only those of one catalog backup in 15 minutes.

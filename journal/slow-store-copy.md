@@ -41,8 +41,39 @@ single runs, the gate failed with this fix and passed before it. The gate and th
 The scenario now sets `log_retention=2m`, which has no hold, and follows the change feed meanwhile to settle the writes of killed brokers. Its gate and timing are
 unchanged. In one run on 5 cores, the disk use fell from 4.0 to 2.5 kB a document.
 
-## Open: a copy of over an hour
+## A copy of over an hour
 
-The hold covers at most an hour, whatever `log_retention` is. Every flush rewrites a partition's newest segment of up to 1,024 rows. At 0.5 MB each,
-8 partitions with few writes would hold 35 GB for a day's retention. `DamageRecordsTest.keepsTheInputsOfAMergeForACopyOfOverAnHour` is expected to fail.
-A fix needs a command with which a copy announces itself.
+**Found** by reading the fix above, whose hold ended after 61 minutes. Release 0.4.0 promised to complete any copy taken within `log_retention` less two minutes.
+
+| Option | Result |
+|---|---|
+| Remove the limit | Rejected by calculation. Every flush rewrites a partition's newest segment of up to 1,024 rows. At 0.5 MB each, 8 partitions with few writes would hold 35 GB for a day's retention, and each garbage request would read a day's merge records. |
+| A command with which a copy announces itself | Rejected: the promise covers any copy. |
+| Keep fewer sets of segments, and more log | Chosen. |
+
+**Fix.** A copy does not need the segments of its own start, only one complete set that the log reaches back to. After 61 minutes, `CatalogBackupHold` keeps
+one backup of each 15 minutes with its segments, for `log_retention` plus 13 minutes. The log keeps its records 15 minutes longer.
+Nothing changes for a `log_retention` of up to 62 minutes, no setting is newly refused, and `max_erasure_delay` keeps its value.
+
+**On real processes**, with `log_retention=2h` and clocks advanced by libfaketime, a copy listed the store 14 minutes into an interval and read it 114 minutes later.
+It was restored with all caches erased. Before the fix, a segment of 48,767 rows was listed as lost, and searches got `unavailable` with its name: a copy
+that outlasts the hold is refused, not served. After it, all 47,260 documents had their expected text. Each was one run.
+
+**Tests.** `CatalogBackupWriterTest.keepsTheInputsOfAMergeForACopyOfOverAnHour` and `ErasureSettingsTest`, which fail with the old limit. The first replaces the expected failure of that name in
+`DamageRecordsTest`, which required the controller to hold one particular input. It checks a copy of 118 minutes from each of 36 starts, and that the hold ends.
+
+**Cost**, calculated. The store holds each erasure's replaced segments for the whole hold: up to 3 copies of the rewritten partitions with `log_retention=25h`, and about 70 with `23h`
+and the default delay, under which an erasure starts every 20 minutes. A purge takes 18 minutes longer with the default `snapshot_retention`.
+
+## Open: a copy that outlasts an erasure
+
+Text deleted at time T must be readable until T plus `snapshot_retention`, in an object that also has live rows. A copy that lists that object then may read it
+almost `log_retention` later, while P9 requires its deletion by T plus `max_erasure_delay`. If the delay is below the sum of the retentions, no hold
+keeps both promises. Its replacement cannot help, because a copy reads only the names that it listed, and objects are immutable. Erasure has priority here: the hold is shortened, the
+indexers log a warning, and a restore lists what is missing as lost.
+
+The hold is also shortened a little above that sum, because it leaves half of the spare time to the erasure's merges. That share is a choice, not a necessity.
+A delay of `log_retention` plus twice `snapshot_retention` plus 30 minutes always suffices. With the other defaults, only a `log_retention` between 23 h 24 min and 24 h is affected.
+
+Refusing such settings would stop clusters that 0.4.0 ran, such as `UpgradeTest`'s with both retentions at 876,000 hours. Raising their default delay would weaken P9.
+`CatalogBackupWriterTest.keepsTheInputsOfAMergeForACopyThatOutlastsAnErasure` is expected to fail.

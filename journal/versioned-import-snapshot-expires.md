@@ -6,6 +6,6 @@
 
 **Fix.** It writes such a batch again, for up to 10 minutes, and reads it at the new timestamp.
 
-**Test.** `ImportOutageTest.repeatsABatchWhoseSnapshotHasExpired`.
+**Test.** `ImportOutageTest.repeatsABatchWhoseSnapshotHasExpired`. With the change to `BatchWriter` reverted, it fails with `snapshot_expired`.
 
 **Cost.** The change feed has that batch twice. Its rows that were already stored at their version count as imported.

@@ -60,6 +60,7 @@ final class Coordinator {
     private final PartitionRepairer repairer;
     private final StoreInventory inventory;
     private final TaskDiskBudget diskBudget;
+    private final RewriteAdmission rewriteAdmission;
     /** The version of each manifest when its partition's cache was last checked. */
     private final long[] checkedVersions;
 
@@ -119,6 +120,7 @@ final class Coordinator {
         this.budget = budget;
         this.monitor = monitor;
         this.diskBudget = new TaskDiskBudget(config.dataDirectory().resolve("indexer"), config.objectStore());
+        this.rewriteAdmission = new RewriteAdmission(view, config.settings(), diskBudget);
         this.checkedVersions = new long[view.getPartitionCount()];
         this.maxBufferBytes = maxBufferBytes;
         this.suspension = MIN_SUSPENSION.plus(config.settings().flushInterval().multipliedBy(2));
@@ -153,6 +155,7 @@ final class Coordinator {
         }
         boolean canEdit = !assigned.isEmpty() && committer.getAttemptId() != EditCommitter.NO_ATTEMPT;
         if (canEdit) {
+            rewriteAdmission.updateRewrites(assigned, builder.getRetention());
             startErasureMerges();
         }
         boolean isActive =
@@ -206,7 +209,7 @@ final class Coordinator {
 
     private void startErasureMerges() {
         view.getErasurePlan().getTargetsMap().forEach((partition, target) -> {
-            if (assignedPartitions.get(partition)) {
+            if (assignedPartitions.get(partition) && rewriteAdmission.isAdmitted(partition)) {
                 MergePolicy.selectErasureMerge(view.getManifest(partition), target)
                         .filter(merge -> merge.inputs().stream().noneMatch(states.get(partition)::isUnavailable))
                         .ifPresent(merge -> startErasureMerge(partition, merge));
@@ -362,7 +365,14 @@ final class Coordinator {
                 .forEachOrdered(manifest -> states.get(manifest.getPartition())
                         .selectMerge(manifest.getSegmentsList(), retention, isMergedLazily(manifest.getPartition()))
                         .flatMap(merge -> diskBudget.selectFittingMerge(manifest.getPartition(), merge, retention))
+                        .filter(merge -> !isDropRewrite(merge, retention)
+                                || rewriteAdmission.isAdmitted(manifest.getPartition()))
                         .ifPresent(merge -> startMerge(manifest.getPartition(), merge, nowNanos)));
+    }
+
+    private static boolean isDropRewrite(MergePolicy.Merge merge, Retention retention) {
+        return merge.inputs().size() == 1
+                && MergePolicy.selectRewrite(merge.inputs(), retention).isPresent();
     }
 
     private boolean isMergedLazily(int partition) {

@@ -62,6 +62,14 @@ final class TaskDiskBudget {
         return DiskLimits.getDisk(cacheDirectory).isLow();
     }
 
+    boolean hasLocalStore() {
+        return storeDirectory != null;
+    }
+
+    boolean isStoreLowAfter(long sizeBytes) {
+        return storeDirectory != null && DiskLimits.getDisk(storeDirectory).isLowAfter(sizeBytes);
+    }
+
     /** Returns true if a cached file would only duplicate an object on the same disk. */
     boolean sharesDiskWithStore() {
         return canLinkObjects;
@@ -114,6 +122,17 @@ final class TaskDiskBudget {
     private Demand estimateDemand(int partition, MergePolicy.Merge merge, Retention retention) {
         Path directory = cacheDirectory.resolve(Integer.toString(partition));
         long downloadBytes = 0;
+        for (SegmentInfo input : merge.inputs()) {
+            for (SegmentFile file : input.getFilesList()) {
+                if (!Files.exists(directory.resolve(SegmentFiles.getFileName(input, file)))) {
+                    downloadBytes += file.getSizeBytes();
+                }
+            }
+        }
+        return new Demand(downloadBytes, estimateOutputBytes(merge, retention));
+    }
+
+    static long estimateOutputBytes(MergePolicy.Merge merge, Retention retention) {
         double outputBytes = 0;
         long rowCount = 0;
         long deleteCount = 0;
@@ -124,9 +143,6 @@ final class TaskDiskBudget {
                     .orElse(1);
             for (SegmentFile file : input.getFilesList()) {
                 outputBytes += keptFraction * file.getSizeBytes();
-                if (!Files.exists(directory.resolve(SegmentFiles.getFileName(input, file)))) {
-                    downloadBytes += file.getSizeBytes();
-                }
             }
             rowCount += input.getRowCount();
             if (merge.includesOldest() && input.getThroughTs() <= retention.gcHorizonTs()) {
@@ -134,6 +150,6 @@ final class TaskDiskBudget {
             }
         }
         double deletedFraction = Math.min(1, (double) deleteCount / Math.max(1, rowCount));
-        return new Demand(downloadBytes, Math.round(outputBytes * (1 - deletedFraction)));
+        return Math.round(outputBytes * (1 - deletedFraction));
     }
 }

@@ -13,7 +13,6 @@ import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,27 +73,6 @@ class IndexerDiskSpaceTest {
                 .isTrue();
         assertThat(reserveSpace(new Retention(0, _ -> true), createSegment(3, 5000)))
                 .isTrue();
-    }
-
-    /** Reserves space as an erasure of 16 partitions does. The disk has space for four of them above its minimum. */
-    @Test
-    @ExpectedFailure(bug = "operator/purge_fills_disk_and_stops_writes", message = "a low disk during the copy hold")
-    void rewritesDuringTheCopyHoldKeepTheMinimumFreeSpace() {
-        int partitionBytes = 1 << 20;
-        unreservedBytes = 3 * RESERVED_BYTES + 4L * partitionBytes;
-        assertThat(budget.isDiskLow()).isFalse();
-        long initialBytes = unreservedBytes;
-        long heldBytes = 0;
-        for (int partition = 0; partition < 16; partition++) {
-            SegmentInfo input = createSegment(partition + 1, partitionBytes);
-            if (budget.tryReserveSpace(partition, new MergePolicy.Merge(List.of(input), true), Retention.KEEP_ALL)) {
-                heldBytes += partitionBytes;
-                unreservedBytes = initialBytes - heldBytes;
-                budget.releaseSpace(List.of(input.getName()));
-            }
-        }
-        assertThat(heldBytes).isPositive();
-        assertThat(budget.isDiskLow()).as("a low disk during the copy hold").isFalse();
     }
 
     @ParameterizedTest

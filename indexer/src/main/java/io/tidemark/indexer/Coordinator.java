@@ -54,6 +54,7 @@ final class Coordinator {
     private static final Duration MIN_SUSPENSION = Duration.ofSeconds(2);
 
     private final String nodeName;
+    private final String address;
     private final ClusterView view;
     private final LogClient log;
     private final SegmentPublisher builder;
@@ -93,6 +94,9 @@ final class Coordinator {
 
     private BitSet assignedPartitions = new BitSet();
     private volatile long flushableBytes;
+    /** True while the partitions of this node's name are assigned to a process at another address. */
+    private boolean isDuplicate;
+
     private boolean isDiskLow;
     private boolean isStoreChecked;
     private @Nullable LogBuffer buffer;
@@ -112,6 +116,7 @@ final class Coordinator {
             long maxBufferBytes,
             GarbageCollector garbageCollector) {
         this.nodeName = config.name();
+        this.address = config.getAddress();
         this.view = controller.getView();
         this.log = log;
         this.builder = builder;
@@ -149,6 +154,12 @@ final class Coordinator {
         flushableBytes = diskBudget.computeFlushableBytes();
         markStaleCaches();
         BitSet assigned = Assignments.getPartitions(view, nodeName, Role.INDEXER);
+        checkForDuplicate();
+        if (isDuplicate) {
+            // A name has one attempt, so beginning one here would abort the other process's tasks.
+            assigned.clear();
+            committer.endAttempt();
+        }
         if (!assigned.equals(assignedPartitions)) {
             assignedPartitions = assigned;
             staleCachePartitions.set(0, states.size());
@@ -193,12 +204,23 @@ final class Coordinator {
         }
         deleteStaleFiles();
         // Only a new attempt turns the unfinished uploads of this node's previous process into orphans.
-        if (canEdit || assigned.isEmpty()) {
+        if (canEdit || (assigned.isEmpty() && !isDuplicate)) {
             erasureTracker.advanceCleanup(() -> {
                 staleCachePartitions.set(0, states.size());
                 deleteStaleFiles();
                 return staleCachePartitions.isEmpty();
             });
+        }
+    }
+
+    private void checkForDuplicate() {
+        boolean wasDuplicate = isDuplicate;
+        isDuplicate = Assignments.hasOtherAddress(view, nodeName, address, Role.INDEXER);
+        if (isDuplicate && !wasDuplicate) {
+            LOG.warn(
+                    "--name {} is registered at an address other than {}; this indexer is idle until that process stops",
+                    nodeName,
+                    address);
         }
     }
 

@@ -111,10 +111,14 @@ final class EditCommitter {
         }
         if (failedCount > 0) {
             LOG.warn("Ending attempt {}: {} of {} edits are not confirmed", attemptId, failedCount, tasks.size());
-            attemptId = NO_ATTEMPT;
-            readyTasks.forEach(finishListener);
-            readyTasks.clear();
+            endAttempt();
         }
+    }
+
+    void endAttempt() {
+        attemptId = NO_ATTEMPT;
+        readyTasks.forEach(finishListener);
+        readyTasks.clear();
     }
 
     /** A history segment can expire while it is merged. That rejection must not abort the other tasks. */

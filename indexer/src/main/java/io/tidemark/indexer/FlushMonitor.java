@@ -29,6 +29,7 @@ final class FlushMonitor {
     private static final int MAX_BACKOFF_FACTOR = 64;
 
     private final String nodeName;
+    private final String address;
     private final ClusterView view;
     private final long flushIntervalMicros;
     private final long timeoutMicros;
@@ -61,6 +62,7 @@ final class FlushMonitor {
 
     FlushMonitor(NodeConfig config, ClusterView view) {
         this.nodeName = config.name();
+        this.address = config.getAddress();
         this.view = view;
         this.flushIntervalMicros =
                 TimeUnit.MICROSECONDS.convert(config.settings().flushInterval());
@@ -130,7 +132,9 @@ final class FlushMonitor {
 
     /** A partition without writes also advances its {@code flushed_ts} in every flush interval. */
     private void updateNextFlushes() {
-        BitSet partitions = Assignments.getPartitions(view, nodeName, Role.INDEXER);
+        BitSet partitions = Assignments.hasOtherAddress(view, nodeName, address, Role.INDEXER)
+                ? new BitSet()
+                : Assignments.getPartitions(view, nodeName, Role.INDEXER);
         partitions.andNot(blockedPartitions);
         nextFlushes.keySet().removeIf(partition -> !partitions.get(partition));
         for (int partition : partitions.stream().toArray()) {

@@ -4,6 +4,7 @@ import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Command;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
@@ -62,6 +63,30 @@ class IndexerTest {
         startIndexer("replacement", LARGE_BUFFER_BYTES);
         writeRounds(4);
         verifySteadyState("replacement");
+    }
+
+    @Test
+    void onlyTheProcessAtTheAssignedAddressUsesAName() throws Exception {
+        NodeConfig first = cluster.createConfig("indexer", Role.INDEXER);
+        NodeConfig second = new FakeCluster(directory.resolve("second"), 3).createConfig("indexer", Role.INDEXER);
+        for (NodeConfig config : List.of(first, second)) {
+            indexers.add(new Indexer(config, cluster.controller, cluster.log, cluster.store, LARGE_BUFFER_BYTES)
+                    .startThreads());
+        }
+        for (NodeConfig owner : List.of(first, second, first)) {
+            cluster.controller.commands.clear();
+            cluster.controller.assignments = List.of(Assignment.newBuilder()
+                    .setNode(owner.toNodeInfo())
+                    .setRole(Role.INDEXER.getWireName())
+                    .addAllPartitions(cluster.listPartitions())
+                    .build());
+            AWAIT.until(() -> cluster.controller.commands.stream().anyMatch(Command::hasBeginAttempt));
+            writeRounds(2);
+            verifySteadyState(owner.equals(first) ? "indexer" : "second/indexer");
+            assertThat(cluster.controller.commands)
+                    .filteredOn(Command::hasBeginAttempt)
+                    .hasSize(1);
+        }
     }
 
     @Test

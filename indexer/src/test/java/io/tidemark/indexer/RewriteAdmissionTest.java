@@ -138,6 +138,7 @@ class RewriteAdmissionTest {
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             controller.setManifest(PartitionManifest.newBuilder()
                     .setPartition(partition)
+                    .setFlushedTs(FakeCluster.START_TS)
                     .addSegments(SegmentInfo.newBuilder()
                             .setName("s" + partition)
                             .addFiles(SegmentFile.newBuilder().setSizeBytes(PARTITION_BYTES))));

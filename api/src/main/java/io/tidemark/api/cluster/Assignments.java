@@ -14,6 +14,16 @@ public final class Assignments {
         return assignment.getRole().equals(BROKER_ROLE);
     }
 
+    /** Returns true if the assignment of {@code nodeName} in {@code role} names an address other than {@code address}. */
+    public static boolean hasOtherAddress(ClusterView view, String nodeName, String address, Role role) {
+        return view.getAssignments().stream()
+                .filter(assignment -> assignment.getRole().equals(role.getWireName()))
+                .map(Assignment::getNode)
+                .anyMatch(node -> node.getName().equals(nodeName)
+                        && !node.getAddress().isEmpty()
+                        && !node.getAddress().equals(address));
+    }
+
     public static BitSet getPartitions(ClusterView view, String nodeName, Role role) {
         BitSet partitions = new BitSet();
         String roleName = role.getWireName();

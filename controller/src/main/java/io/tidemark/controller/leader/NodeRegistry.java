@@ -95,6 +95,9 @@ final class NodeRegistry {
             receivingMicros += nowMicros - latestHeartbeatMicros;
         }
         latestHeartbeatMicros = nowMicros;
+        if (isFromDuplicate(report)) {
+            return false;
+        }
         reachability.recordHeartbeat(report, nowMicros);
         boolean isNewNode = !nodes.containsKey(report.getNode().getName());
         NodeRecord node = nodes.computeIfAbsent(report.getNode().getName(), _ -> new NodeRecord(nowMicros));
@@ -122,6 +125,25 @@ final class NodeRegistry {
         node.heartbeatMicros = nowMicros;
         node.loadedReplicas = loadedReplicas;
         return isNewNode;
+    }
+
+    /**
+     * An indexer's name stays bound to its address, so that the placement selects one of two processes with that name. The
+     * other gets the name when the first is silent or stalled, or when it has evidence of lost writes, which must not be ignored.
+     */
+    private boolean isFromDuplicate(NodeReport report) {
+        NodeRecord owner = nodes.get(report.getNode().getName());
+        if (owner == null
+                || !isAlive(owner)
+                || !hasRole(owner, Role.INDEXER)
+                || owner.report.getNode().getAddress().equals(report.getNode().getAddress())) {
+            return false;
+        }
+        if (report.getKnowsLostWrites() != owner.report.getKnowsLostWrites()) {
+            return owner.report.getKnowsLostWrites();
+        }
+        return owner.report.getIndexerState() != IndexerState.INDEXER_STALLED
+                || report.getIndexerState() != IndexerState.INDEXER_READY;
     }
 
     /** Returns the live nodes that have {@code role}, by name. */

@@ -1,4 +1,4 @@
-# Two live indexers with one name stop flushes (open)
+# Two live indexers with one name stopped flushes
 
 **Found by** the independent tester of the core, in 3 of 3 runs: an indexer was paused, a successor started with its `--name` at a new
 address, and the first resumed. Partitions did not flush for the remaining 44 to 49 s, and `wait-healthy` succeeded. No write was lost.
@@ -6,10 +6,17 @@ address, and the first resumed. Partitions did not flush for the remaining 44 to
 **Cause.** `NodeRegistry` and `Assignments.getPartitions` identify a node by its name alone, so both processes own the same partitions.
 `ObjectLedger.beginAttempt` keeps one attempt for each name, so each process aborts the other's flush.
 
-**Not fixed,** and no fix was attempted, for lack of time. A name should stay bound to its address while that address sends heartbeats,
-and a node should work only on assignments with its own address. That must not delay a node that restarts at a new address.
+**Fix.** `NodeRegistry` binds an indexer's name to its address while that address sends heartbeats, and an indexer neither begins an attempt nor
+starts a task while its assignment has another address. It logs a warning. The placement thus selects one process, with no use of wall clocks or disks.
+The other gets the name if the first is silent for 2 s, or is stalled while the other is ready, so a hung process does not block its successor.
+It also gets the name if it alone knows of lost writes, so that the guard against a controller rollback sees its report.
 
-**Workaround.** Give a successor its own name, or end the old process first.
+**Result.** One run each on real processes, with `flush_interval=2s`. The largest flush lag with both processes was 25.1 s before the fix and 2.2 s after it.
+It was at most 2.4 s, from 10 or 15 s after each of these: the successor's end, a plain restart, and restarts at a new port with an empty disk or with the clock an hour back.
 
-**Test.** `NodeRegistryTest.aSecondProcessDoesNotTakeTheNameOfALiveNode`, an expected failure. It shows that the registry confuses the two
-processes; it runs no flush.
+**Cost.** By the code, an indexer that restarts at a new address waits until the first heartbeat that is 2 s after its predecessor's last.
+
+**Not covered.** The status does not list the idle process, and a purge does not wait for it. Two processes that also advertise the same host name and port
+are still one node to the controller.
+
+**Tests.** `NodeRegistryTest`, `IndexerTest.onlyTheProcessAtTheAssignedAddressUsesAName`.

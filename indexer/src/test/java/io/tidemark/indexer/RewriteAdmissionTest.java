@@ -15,6 +15,7 @@ import io.tidemark.node.NodeConfig;
 import io.tidemark.node.Settings;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.FakeController;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,6 +76,14 @@ class RewriteAdmissionTest {
         Outcome outcome = simulateErasure(PARTITION_BYTES / 2, 1, "24h");
         assertThat(outcome.rewriteSeconds()).isLessThan(HOLD_SECONDS + 60);
         assertThat(outcome.lowDiskSeconds()).isEqualTo(HOLD_SECONDS);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator/purge_fills_disk_and_stops_writes", message = "the seconds with a low disk")
+    void aPartitionLargerThanTheSpareSpaceKeepsTheMinimumFreeSpace() {
+        assertThat(simulateErasure(PARTITION_BYTES / 2, 1, "24h").lowDiskSeconds())
+                .as("the seconds with a low disk")
+                .isZero();
     }
 
     @Test

@@ -27,6 +27,12 @@ final class ListCells {
     /** Python means the word, and PostgreSQL the word with its quotes. */
     private static final Pattern AMBIGUOUS_SET = Pattern.compile("\\{'[^',]*+'}");
 
+    private static final Pattern NUMBER_TUPLE = Pattern.compile("\\(-?[0-9.]++,(?: [^()]*+)?\\)");
+
+    /** A dictionary, or a call such as {@code array([...])}. Splitting these at commas gives wrong elements. */
+    private static final Pattern UNSUPPORTED_PYTHON_START =
+            Pattern.compile("\\{(?:'[^']*+'|-?[0-9]++): |[\\w.]++\\([\\[{]");
+
     private static final Set<String> EMPTY_R_VECTORS =
             Set.of("c()", "list()", "character(0)", "integer(0)", "numeric(0)", "logical(0)");
     private static final Pattern R_VECTOR_START =
@@ -59,7 +65,8 @@ final class ListCells {
                             IS_NUMBER)
                     : Optional.empty();
         }
-        if (AMBIGUOUS_SET.matcher(text).matches()) {
+        if (AMBIGUOUS_SET.matcher(text).matches()
+                || UNSUPPORTED_PYTHON_START.matcher(text).lookingAt()) {
             return Optional.empty();
         }
         if (text.startsWith("{") && text.endsWith("}")) {
@@ -76,6 +83,7 @@ final class ListCells {
         if ((text.startsWith("[")
                         && text.endsWith("]")
                         && !BRACKETED_ELEMENT_START.matcher(text).lookingAt())
+                || NUMBER_TUPLE.matcher(text).matches()
                 || (startsQuotedList && text.startsWith("(") && text.endsWith(")"))) {
             return parseElements(stripDelimiters(text), JSON_ELEMENT, ListCells::parseJsonString, IS_NUMBER);
         }

@@ -1,0 +1,39 @@
+package io.tidemark.cli.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ListCellsTest {
+    @Test
+    void readsATupleOfNumbers() {
+        assertThat(ListCells.parseCell("(1, -2.5)")).contains(List.of("1", "-2.5"));
+        assertThat(ListCells.parseCell("(1,)")).contains(List.of("1"));
+        assertThat(ListCells.parseCell("(1, 'a, b')")).contains(List.of("1", "a, b"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "frozenset({'a', 'b'})",
+                "array(['a', 'b'], dtype=object)",
+                "dict_keys(['a'])",
+                "{'k': 1, 'j': 2}",
+                "{1: 'a'}",
+                "(1, None)"
+            })
+    void refusesOtherPythonContainers(String cell) {
+        assertThat(ListCells.parseCell(cell)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"(1) first, (2) second", "(2024), draft (old)", "f(x), g(y)", "(1,000) units, box (large)", "(1)"
+            })
+    void keepsParenthesesInPlainElements(String cell) {
+        assertThat(ListCells.parseCell(cell)).contains(List.of(cell.split(", ?")));
+    }
+}

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.merge.ResultMerger;
-import io.tidemark.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,7 +20,6 @@ class WaitingSearchPermitTest extends BrokerFixture {
 
     /** On slow cores, the hybrid searches can end before the keyword search starts. */
     @Test
-    @ExpectedFailure(bug = "waiting_results_hold_permit", message = "the keyword search", intermittent = true)
     void searchesThatWaitForTheVectorLaneHoldNoPermit() throws InterruptedException {
         long commitTs = loadDocuments(100, 1);
         Semaphore queriesWithPermit = new Semaphore(0);
@@ -47,5 +48,40 @@ class WaitingSearchPermitTest extends BrokerFixture {
             Response response = sendSearch(Map.of("mode", "keyword", "min_ts", commitTs, "timeout_ms", 1_000));
             assertThat(response.raw().body()).as("the keyword search").doesNotContain("held this broker's memory");
         }
+    }
+
+    @Test
+    void queryIsNotRepeatedWithAPermitWhileAPartitionIsStalled() throws IOException {
+        replaceReaders(List.of(ALL_PARTITIONS.subList(0, 4), ALL_PARTITIONS.subList(4, PARTITION_COUNT)));
+        long commitTs = loadDocuments(100, 1);
+        vectorReaders.getFirst().interceptor = WaitingSearchPermitTest::requirePermit;
+        var _ = sendSearch(Map.of("mode", "vector", "min_ts", commitTs)).requireSuccess();
+        vectorReaders.getFirst().requests.clear();
+        vectorReaders.getLast().interceptor = (_, _) -> null;
+
+        Response response = sendSearch(Map.of("mode", "vector", "min_ts", commitTs, "timeout_ms", 1_000));
+
+        assertThat(response.status()).isNotEqualTo(200);
+        assertThat(vectorReaders.getFirst().requests).noneMatch(WaitingSearchPermitTest::hasPermit);
+    }
+
+    @Test
+    void hybridSearchHasTheSameHitsIfBothLanesNeedAPermit() {
+        Map<String, ?> search = Map.of("mode", "hybrid", "min_ts", loadDocuments(100, 1));
+        var expectedHits = sendSearch(search).requireSuccess().get("hits");
+        keywordReaders.forEach(reader -> reader.interceptor = WaitingSearchPermitTest::requirePermit);
+        vectorReaders.forEach(reader -> reader.interceptor = WaitingSearchPermitTest::requirePermit);
+
+        assertThat(sendSearch(search).requireSuccess().get("hits")).isNotEmpty().isEqualTo(expectedHits);
+    }
+
+    private static ReaderResponse requirePermit(FakeReader.Query query, ReaderResponse response) {
+        return hasPermit(query)
+                ? response
+                : ResultMerger.createFailure(new TidemarkException(ErrorCode.PAYLOAD_TOO_LARGE, "too large"));
+    }
+
+    private static boolean hasPermit(FakeReader.Query query) {
+        return query.request().getMaxResponseBytes() == Integer.MAX_VALUE;
     }
 }

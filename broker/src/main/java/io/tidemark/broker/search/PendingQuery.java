@@ -79,7 +79,19 @@ final class PendingQuery {
         };
     }
 
+    /** Waits for the read's other queries, such as the other lane's, so that it holds no permit while they are stalled. */
+    private void awaitConcurrentQueries() {
+        for (PendingQuery query : read.getStartedQueries()) {
+            boolean hasFailure = query.parts.join().getFirst().hasFailure() && !query.needsPermit();
+            // A fetch may discard its later rounds and send them again. Any other failure ends the read.
+            if (hasFailure && !request.hasFetch()) {
+                var _ = query.awaitResult();
+            }
+        }
+    }
+
     private ReaderResponse awaitLargeResult() {
+        awaitConcurrentQueries();
         read.allowLargeResponses();
         // This value also tells the reader not to queue the call behind the collection's newer ones.
         ReaderRequest unlimited =

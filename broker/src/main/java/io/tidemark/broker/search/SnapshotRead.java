@@ -48,6 +48,7 @@ final class SnapshotRead implements AutoCloseable {
     private final Permit permit;
     private final ResponseSizeLimit sizeLimit;
     private final List<ResultReservation> resultReservations = new ArrayList<>();
+    private final List<PendingQuery> startedQueries = new ArrayList<>();
 
     SnapshotRead(
             Context context,
@@ -114,7 +115,15 @@ final class SnapshotRead implements AutoCloseable {
 
     PendingQuery startQuery(Lane lane, BitSet queriedPartitions, ReaderRequest.Builder request) {
         sizeLimit.restoreLimit();
-        return new PendingQuery(this, createScope(lane, queriedPartitions), ResponseSizeLimit.applyLimit(request));
+        PendingQuery query =
+                new PendingQuery(this, createScope(lane, queriedPartitions), ResponseSizeLimit.applyLimit(request));
+        startedQueries.add(query);
+        return query;
+    }
+
+    /** Returns the queries since the last {@link #releaseResults}. */
+    List<PendingQuery> getStartedQueries() {
+        return startedQueries;
     }
 
     void submitQuery(BatchScope scope, ReaderRequest request, Consumer<List<ReaderResponse>> resultListener) {
@@ -127,6 +136,7 @@ final class SnapshotRead implements AutoCloseable {
     void releaseResults() {
         resultReservations.forEach(ResultReservation::releaseBytes);
         resultReservations.clear();
+        startedQueries.clear();
     }
 
     ReadDelays getDelays() {

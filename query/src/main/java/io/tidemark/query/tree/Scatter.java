@@ -68,6 +68,7 @@ final class Scatter {
     private final BitSet openQueries = new BitSet();
     private final List<BitSet> missingPartitions = new ArrayList<>();
     private final List<List<ReaderResponse>> parts = new ArrayList<>();
+    private final BitSet oversizedQueries = new BitSet(0);
     private @Nullable BitSet queriesWithPermit;
     private boolean hasUnflushedResults;
     private boolean hasReportedMissingPartitions;
@@ -192,7 +193,9 @@ final class Scatter {
                 continue;
             }
             attempt.recordFailure(query, result.getFailure(), nowNanos);
-            if (!router.isRetriable(attempt.getFailureCode(query))) {
+            if (attempt.getFailureCode(query) == ErrorCode.PAYLOAD_TOO_LARGE) {
+                discardResults(query, attempt.route.partitions());
+            } else if (!router.isRetriable(attempt.getFailureCode(query))) {
                 failQuery(query, describeFailure(attempt, query));
             }
         }
@@ -215,17 +218,32 @@ final class Scatter {
     }
 
     private void addResult(int query, BitSet partitions, ReaderResponse result) {
-        if (!listener.getReservation(query).tryAddResult(result) && !hasPermit(query)) {
-            failQuery(
-                    query,
-                    new TidemarkException(
-                            ErrorCode.PAYLOAD_TOO_LARGE, "The broker has no memory for results without a permit"));
+        if (oversizedQueries.get(query)
+                || (!listener.getReservation(query).tryAddResult(result) && !hasPermit(query))) {
+            discardResults(query, partitions);
             return;
         }
         parts.get(query).add(result);
         missingPartitions.get(query).andNot(partitions);
         if (missingPartitions.get(query).isEmpty()) {
             completeQuery(query, parts.get(query));
+        }
+    }
+
+    /**
+     * Frees the results of a query that needs a permit, and counts {@code partitions} as answered. The query fails only once
+     * all partitions have answered, so that its root does not wait for a stalled reader with the permit.
+     */
+    private void discardResults(int query, BitSet partitions) {
+        oversizedQueries.set(query);
+        parts.get(query).clear();
+        listener.getReservation(query).releaseBytes();
+        missingPartitions.get(query).andNot(partitions);
+        if (missingPartitions.get(query).isEmpty()) {
+            failQuery(
+                    query,
+                    new TidemarkException(
+                            ErrorCode.PAYLOAD_TOO_LARGE, "The broker has no memory for results without a permit"));
         }
     }
 

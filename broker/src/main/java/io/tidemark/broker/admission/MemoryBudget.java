@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * free, up to a quarter of the capacity, so a smaller request never waits behind larger ones. It also leaves free what its
  * collection's other requests hold, up to another quarter.
  *
+ * <p>The uploads of the batches that start with a collection have a second share, because they may contain requests of other
+ * collections. The two shares leave that quarter together, and each leaves a twentieth of the capacity for the other.
+ *
  * <p>A response grows while it holds memory, so several would deadlock once they have filled the capacity. One of them
  * therefore gets an <i>overflow</i>. So does a collection's only request that others keep
  * from growing. The overflows together are a second capacity. A large budget has two, of which a collection takes only one.
@@ -32,6 +35,9 @@ public final class MemoryBudget {
     /** What a response with 64 MiB of documents reserves. */
     private static final long MIN_SPLIT_OVERFLOW_BYTES = 160 << 20;
 
+    /** No collection's name starts with it. */
+    private static final String UPLOAD_SHARE_PREFIX = "/v1/batch/";
+
     /** In addition to the capacity, so that large requests cannot take it. */
     private final SharedQuota smallRequestBytes;
 
@@ -40,6 +46,7 @@ public final class MemoryBudget {
 
     private final long capacityBytes;
     private final long maxHeldBytes;
+    private final long maxShareBytes;
     private final int overflowCount;
     private final long overflowBytes;
     private final Duration maxWait;
@@ -54,12 +61,28 @@ public final class MemoryBudget {
     public MemoryBudget(long capacityBytes, Duration maxWait) {
         this.capacityBytes = capacityBytes;
         this.maxHeldBytes = capacityBytes / 8 * 5;
+        this.maxShareBytes = capacityBytes / 10 * 7;
         this.overflowCount = capacityBytes / 2 >= MIN_SPLIT_OVERFLOW_BYTES ? 2 : 1;
         this.overflowBytes = capacityBytes / overflowCount;
         this.maxWait = maxWait;
         this.reservedBytes = new SharedQuota(capacityBytes);
         this.smallRequestBytes = new SharedQuota(capacityBytes / 4);
         this.waitingBytes = new SharedQuota(capacityBytes / 4);
+    }
+
+    /** Returns the share of the unparsed batches whose first request names {@code collectionName}. */
+    public static String getUploadShareName(String collectionName) {
+        return UPLOAD_SHARE_PREFIX + collectionName;
+    }
+
+    /** Returns the upload share of a collection, or the collection of an upload share. */
+    private static @Nullable String getPairedShareName(@Nullable String shareName) {
+        if (shareName == null) {
+            return null;
+        }
+        return shareName.startsWith(UPLOAD_SHARE_PREFIX)
+                ? shareName.substring(UPLOAD_SHARE_PREFIX.length())
+                : getUploadShareName(shareName);
     }
 
     public Reservation openReservation() {
@@ -104,18 +127,25 @@ public final class MemoryBudget {
     }
 
     private synchronized boolean canTakeOverflow(Reservation reservation) {
+        String pairedName = getPairedShareName(reservation.collectionName);
         return overflowHolders.size() < overflowCount
                 && overflowHolders.stream()
-                        .noneMatch(holder -> Objects.equals(holder.collectionName, reservation.collectionName));
+                        .noneMatch(holder -> Objects.equals(holder.collectionName, reservation.collectionName)
+                                || Objects.equals(holder.collectionName, pairedName));
     }
 
     private synchronized boolean tryAcquireBytes(Reservation reservation) {
         long countedBytes = reservation.countBytes();
         long missingBytes = countedBytes - reservation.heldBytes;
         if (missingBytes > 0) {
-            long spareBytes = Math.min(countedBytes, capacityBytes / 4)
-                    + Math.min(countSiblingBytes(reservation), capacityBytes / 4);
-            if (countedBytes > maxHeldBytes || reservedBytes.getFreeAmount() < missingBytes + spareBytes) {
+            long siblingBytes = countSiblingBytes(reservation);
+            long pairedBytes = reservedBytes.getHeldAmount(getPairedShareName(reservation.collectionName));
+            long spareBytes = Math.max(
+                    Math.min(countedBytes, capacityBytes / 4) + Math.min(siblingBytes, capacityBytes / 4),
+                    Math.min(countedBytes + siblingBytes + pairedBytes, capacityBytes / 4));
+            if (countedBytes > maxHeldBytes
+                    || countedBytes + siblingBytes > maxShareBytes
+                    || reservedBytes.getFreeAmount() < missingBytes + spareBytes) {
                 return false;
             }
             addHeldBytes(reservation, missingBytes);
@@ -171,11 +201,14 @@ public final class MemoryBudget {
     private synchronized boolean tryTransferBytes(Reservation reservation, String collectionName) {
         // The free amounts already exclude the reservation, so only bytes that change their quota are acquired.
         long spilledBytes = smallRequestBytes.canAcquire(collectionName, 0) ? 0 : reservation.smallBytes;
-        if (reservation.heldBytes + spilledBytes > 0 && !reservedBytes.canAcquire(collectionName, spilledBytes)) {
+        long movedBytes = reservation.heldBytes + spilledBytes;
+        if (movedBytes > 0
+                && (!reservedBytes.canAcquire(collectionName, spilledBytes)
+                        || reservedBytes.getHeldAmount(collectionName) + movedBytes > maxShareBytes)) {
             hadContention = true;
             return false;
         }
-        reservedBytes.addAmount(collectionName, reservation.heldBytes + spilledBytes);
+        reservedBytes.addAmount(collectionName, movedBytes);
         reservedBytes.releaseAmount(reservation.collectionName, reservation.heldBytes);
         smallRequestBytes.addAmount(collectionName, reservation.smallBytes - spilledBytes);
         smallRequestBytes.releaseAmount(reservation.collectionName, reservation.smallBytes);

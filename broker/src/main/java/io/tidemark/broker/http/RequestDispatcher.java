@@ -147,9 +147,9 @@ final class RequestDispatcher implements Handler {
             String shareName = match.parameter().isEmpty() ? path : match.parameter();
             byte[] prefix = {};
             if (timedRoute.endpoint() instanceof BatchRoute) {
-                // Until a batch is parsed, it shares only with the batches that start with the same collection.
+                // Until a batch is parsed, only the collection of its first request is known.
                 prefix = readBatchPrefix(framer.getBody(), path);
-                shareName = path + "/" + batchRunner.findFirstCollection(prefix, key);
+                shareName = MemoryBudget.getUploadShareName(batchRunner.findFirstCollection(prefix, key));
             }
             acquirePermit(requestPermits, shareName, memoryBudget);
             try (Reservation memory = memoryBudget.openReservation()) {

@@ -90,7 +90,6 @@ class MemoryBudgetTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "collection_takes_two_memory_shares", message = "the other collection's reservation")
     void singleAndBatchedUploadsLeaveMemoryForAnotherCollection() {
         fillBudget("tickets");
         // The share name of a batch in RequestDispatcher.
@@ -102,6 +101,22 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void bothSharesOfACollectionGetMemoryAndLeaveAQuarterTogether() {
+        List<String> shareNames = List.of("tickets", "/v1/batch/tickets");
+        for (List<String> order : List.of(shareNames, shareNames.reversed())) {
+            budget = new MemoryBudget(80 << 20, Duration.ZERO);
+            fillBudget(order.getFirst());
+
+            assertThat(openReservation(order.getLast()).tryReserveParsedBytes(4 << 20))
+                    .isTrue();
+            assertThat(openReservation(order.getLast()).tryReserveParsedBytes(1 << 20))
+                    .isFalse();
+            assertThat(openReservation("manuals").tryReserveParsedBytes(10 << 20))
+                    .isTrue();
+        }
+    }
+
+    @Test
     void largeBudgetKeepsAnOverflowForAnotherCollection() {
         budget = new MemoryBudget(320 << 20, Duration.ZERO);
         Consumer<String> largestResponse =
@@ -110,6 +125,7 @@ class MemoryBudgetTest {
         largestResponse.accept("tickets");
 
         assertThatThrownBy(() -> largestResponse.accept("tickets")).hasMessageContaining("request memory");
+        assertThatThrownBy(() -> largestResponse.accept("/v1/batch/tickets")).hasMessageContaining("request memory");
         assertThatCode(() -> largestResponse.accept("manuals")).doesNotThrowAnyException();
         assertThatThrownBy(() -> largestResponse.accept("orders")).hasMessageContaining("request memory");
     }

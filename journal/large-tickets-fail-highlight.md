@@ -11,9 +11,9 @@ page can need a higher `timeout_ms`. Such a page [no longer delays other collect
 
 **The largest page**, 63 documents of 1 MiB of Han text, does not finish within the default timeout. That breaks no promise: `timeout_ms` bounds execution,
 and the page succeeds with a higher one. But the deadline was checked only between documents, so a search with a `timeout_ms` of 100 ran for 0.8 to 1.2 s
-on one text of 1 MiB of U+FDFA. It is now also checked every 1,024 tokens. That search ends after 0.4 to 0.5 s, because the steps before a text's
-first token cannot be interrupted; on 1 MiB of Han text it is refused after about 0.12 s. `HighlighterTest.analysisOfOneTextEndsAtTheDeadline` and
+on one text of 1 MiB of U+FDFA. It is now also checked every 1,024 tokens. That search then ended after 0.4 to 0.5 s, because the steps before a text's
+first token could not be interrupted; on 1 MiB of Han text it was refused after about 0.12 s. `HighlighterTest.analysisOfOneTextEndsAtTheDeadline` and
 `HitAnnotatorTest.largestPageIsHighlightedOrRefusedAtItsTimeout` test it.
 
-**Open.** The normalization before the first token still ignores the deadline. `HighlighterTest.normalizationOfOneTextEndsAtTheDeadline` is expected to fail:
-with a `timeout_ms` of 5, that text took 0.6 s of CPU time. No fix was tried.
+**The normalization** before the first token took 0.6 s of CPU time on that text, with a `timeout_ms` of 5. It and the folding now check the deadline every 64 code points,
+which changes no token. `HighlighterTest.normalizationOfOneTextEndsAtTheDeadline` tests it. One character with all of its marks is still normalized in one step, in linear time.

@@ -38,13 +38,14 @@ public final class Analyzer {
     }
 
     /** Like {@link #splitText} but slower; the ranges count code points of the original text. */
-    static void locateTokens(AnalyzerKind analyzer, ByteString utf8, RangeTokenConsumer consumer) {
+    static void locateTokens(
+            AnalyzerKind analyzer, ByteString utf8, Runnable cancellationCheck, RangeTokenConsumer consumer) {
         if (AsciiTokenizer.isAscii(copyToBuffer(utf8), utf8.size())) {
             splitText(analyzer, utf8, consumer);
         } else if (isMultilingual(analyzer)) {
-            MultilingualTokenizer.locateTokens(utf8.toStringUtf8(), consumer);
+            MultilingualTokenizer.locateTokens(utf8.toStringUtf8(), cancellationCheck, consumer);
         } else {
-            UnicodeTokenizer.locateTokens(utf8.toStringUtf8(), consumer);
+            UnicodeTokenizer.locateTokens(utf8.toStringUtf8(), cancellationCheck, consumer);
         }
     }
 

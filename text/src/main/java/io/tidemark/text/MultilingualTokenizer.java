@@ -12,8 +12,8 @@ final class MultilingualTokenizer {
     private final CompoundScanner compounds;
     private final SpellingVariants spellings;
 
-    private MultilingualTokenizer(String normalized, RangeTokenConsumer consumer) {
-        BytesRefBuilder foldedText = foldText(normalized);
+    private MultilingualTokenizer(String normalized, Runnable cancellationCheck, RangeTokenConsumer consumer) {
+        BytesRefBuilder foldedText = foldText(normalized, cancellationCheck);
         this.normalized = normalized;
         this.folded = foldedText.bytes();
         this.consumer = consumer;
@@ -22,15 +22,17 @@ final class MultilingualTokenizer {
     }
 
     static void tokenizeText(String text, RangeTokenConsumer consumer) {
-        new MultilingualTokenizer(normalizeRange(text, 0, text.length()), consumer).splitRuns();
+        new MultilingualTokenizer(normalizeRange(text, 0, text.length()), () -> {}, consumer).splitRuns();
     }
 
-    static void locateTokens(String text, RangeTokenConsumer consumer) {
+    static void locateTokens(String text, Runnable cancellationCheck, RangeTokenConsumer consumer) {
         UnicodeTokenLocator locator = new UnicodeTokenLocator(
                 text,
                 MultilingualTokenizer::normalizeRange,
-                segment -> foldText(segment).length());
-        new MultilingualTokenizer(locator.getNormalizedText(), locator.wrapConsumer(consumer)).splitRuns();
+                segment -> foldText(segment).length(),
+                cancellationCheck);
+        new MultilingualTokenizer(locator.getNormalizedText(), cancellationCheck, locator.wrapConsumer(consumer))
+                .splitRuns();
     }
 
     private static String normalizeRange(String text, int start, int end) {
@@ -38,10 +40,17 @@ final class MultilingualTokenizer {
     }
 
     static BytesRefBuilder foldText(String normalized) {
+        return foldText(normalized, () -> {});
+    }
+
+    private static BytesRefBuilder foldText(String normalized, Runnable cancellationCheck) {
         BytesRefBuilder folded = new BytesRefBuilder();
         folded.grow(normalized.length());
         FoldedCharacter character = FoldedCharacter.TEXT_START;
-        for (int index = 0; index < normalized.length(); ) {
+        for (int index = 0, codePointCount = 1; index < normalized.length(); codePointCount++) {
+            if (codePointCount % UnicodeTokenLocator.CODE_POINTS_PER_CHECK == 0) {
+                cancellationCheck.run();
+            }
             int codePoint = normalized.codePointAt(index);
             character = character.foldNext(codePoint);
             for (byte value : character.utf8) {

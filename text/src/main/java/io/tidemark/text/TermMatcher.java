@@ -28,10 +28,10 @@ public final class TermMatcher {
         conditions.getPrefixClause().getTermIndexesList().forEach(prefixTerms::set);
     }
 
-    /** Visits every token that {@code utf8} indexes. */
-    public void visitTokens(ByteString utf8, Visitor visitor) {
+    /** Visits every token that {@code utf8} indexes. {@code cancellationCheck} runs periodically before the first, and may throw. */
+    public void visitTokens(ByteString utf8, Runnable cancellationCheck, Visitor visitor) {
         EnglishStemmer stemmer = Analyzer.hasStemming(analyzer) ? EnglishStemmer.getThreadInstance() : null;
-        Analyzer.locateTokens(analyzer, utf8, (_, buffer, offset, length, start, end) -> {
+        Analyzer.locateTokens(analyzer, utf8, cancellationCheck, (_, buffer, offset, length, start, end) -> {
             BytesRef indexed =
                     stemmer == null ? new BytesRef(buffer, offset, length) : stemmer.stemToken(buffer, offset, length);
             int term = table.findToken(indexed.bytes, indexed.offset, indexed.length);

@@ -7,6 +7,8 @@ import java.util.function.ToIntFunction;
  * usually one character with its marks, and a token's range covers every segment that contributed a byte to it.
  */
 final class UnicodeTokenLocator {
+    static final int CODE_POINTS_PER_CHECK = 64;
+
     private static final int FIRST_NON_ASCII = 0x80;
 
     interface RangeNormalizer {
@@ -25,14 +27,18 @@ final class UnicodeTokenLocator {
     private int currentSegment;
 
     /** {@code byteCounter} returns the bytes that a normalized segment takes in the tokenizer's buffer. */
-    UnicodeTokenLocator(String text, RangeNormalizer normalizer, ToIntFunction<String> byteCounter) {
+    UnicodeTokenLocator(
+            String text, RangeNormalizer normalizer, ToIntFunction<String> byteCounter, Runnable cancellationCheck) {
         this.normalizer = normalizer;
         this.byteCounter = byteCounter;
         normalized = new StringBuilder(text.length());
         byteOffsets = new int[text.length() + 1];
         codePointOffsets = new int[text.length() + 1];
         int segmentStart = 0;
-        for (int index = 0; index < text.length(); ) {
+        for (int index = 0, codePointCount = 1; index < text.length(); codePointCount++) {
+            if (codePointCount % CODE_POINTS_PER_CHECK == 0) {
+                cancellationCheck.run();
+            }
             index += Character.charCount(text.codePointAt(index));
             if (index == text.length()
                     || text.charAt(index) < FIRST_NON_ASCII

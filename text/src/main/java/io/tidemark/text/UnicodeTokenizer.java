@@ -28,9 +28,12 @@ final class UnicodeTokenizer {
         splitNormalizedText(normalizeText(text), consumer);
     }
 
-    static void locateTokens(String text, RangeTokenConsumer consumer) {
+    static void locateTokens(String text, Runnable cancellationCheck, RangeTokenConsumer consumer) {
         UnicodeTokenLocator locator = new UnicodeTokenLocator(
-                text, (_, start, end) -> normalizeText(text.substring(start, end)), Utf8::encodedLength);
+                text,
+                (_, start, end) -> normalizeText(text.substring(start, end)),
+                Utf8::encodedLength,
+                cancellationCheck);
         splitNormalizedText(locator.getNormalizedText(), Analyzer.adaptToWords(locator.wrapConsumer(consumer)));
     }
 

@@ -91,6 +91,7 @@ class AnalyzerTest {
         Analyzer.locateTokens(
                 AnalyzerKind.STANDARD,
                 ByteString.copyFromUtf8(text),
+                () -> {},
                 (_, buffer, offset, length, start, end) ->
                         ranges.add(new String(buffer, offset, length, UTF_8) + ":" + start + "-" + end));
         assertThat(ranges).containsExactly(expectedRanges.split(" ", -1));
@@ -111,7 +112,10 @@ class AnalyzerTest {
                             random.nextInt(4) == 0 ? 'a' : blockStarts[block] + random.nextInt(64)));
             List<String> tokens = new ArrayList<>();
             Analyzer.locateTokens(
-                    analyzer, ByteString.copyFromUtf8(text.toString()), (_, buffer, offset, length, start, end) -> {
+                    analyzer,
+                    ByteString.copyFromUtf8(text.toString()),
+                    () -> {},
+                    (_, buffer, offset, length, start, end) -> {
                         tokens.add(new String(buffer, offset, length, UTF_8));
                         assertThat(end).isBetween(start + 1, text.codePointCount(0, text.length()));
                     });

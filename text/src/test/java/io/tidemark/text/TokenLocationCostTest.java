@@ -12,8 +12,9 @@ class TokenLocationCostTest {
     /** Compares the thread's CPU times of the fastest rounds, which other processes and the compiler do not raise. */
     @Test
     void costOfATokenDoesNotGrowWithTheText() {
-        UnicodeTokenLocator shortText = new UnicodeTokenLocator("a", String::substring, String::length);
-        UnicodeTokenLocator longText = new UnicodeTokenLocator("a".repeat(1 << 20), String::substring, String::length);
+        UnicodeTokenLocator shortText = new UnicodeTokenLocator("a", String::substring, String::length, () -> {});
+        UnicodeTokenLocator longText =
+                new UnicodeTokenLocator("a".repeat(1 << 20), String::substring, String::length, () -> {});
         long shortTextNanos = Long.MAX_VALUE;
         long longTextNanos = Long.MAX_VALUE;
         for (int round = 0; round < 200; round++) {

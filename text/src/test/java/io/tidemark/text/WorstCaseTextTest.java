@@ -48,7 +48,7 @@ class WorstCaseTextTest {
         for (AnalyzerKind analyzer : EnumSet.complementOf(EnumSet.of(AnalyzerKind.UNRECOGNIZED))) {
             long[] tokenCounts = new long[2];
             Analyzer.tokenizeText(analyzer, utf8, (_, _, _) -> tokenCounts[0]++);
-            Analyzer.locateTokens(analyzer, utf8, (_, _, _, _, _, _) -> tokenCounts[1]++);
+            Analyzer.locateTokens(analyzer, utf8, () -> {}, (_, _, _, _, _, _) -> tokenCounts[1]++);
             assertThat(tokenCounts[0]).isBetween(1L, 2L * utf8.size()).isEqualTo(tokenCounts[1]);
         }
         assertThat(Embedding.embedText(utf8)).isNotEqualTo(new byte[Embedding.DIMENSION_COUNT]);

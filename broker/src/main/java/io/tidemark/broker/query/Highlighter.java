@@ -42,7 +42,7 @@ public final class Highlighter {
     /** Returns disjoint snippets in text order, each with at least one match. */
     public List<Snippet> listSnippets(ByteString utf8, AnalysisDeadline deadline) {
         LongStream.Builder builder = LongStream.builder();
-        matcher.visitTokens(utf8, deadline.wrapVisitor((term, satisfiesPrefix, start, end) -> {
+        matcher.visitTokens(utf8, deadline::checkExpiry, deadline.wrapVisitor((term, satisfiesPrefix, start, end) -> {
             if (term >= 0 || satisfiesPrefix) {
                 builder.add(((((long) start << FIELD_BITS) | end) << FIELD_BITS) | (term >= 0 ? term : prefixTerm));
             }

@@ -29,7 +29,7 @@ public final class KeywordExplainer {
 
     public Explanation explainScore(ByteString text, AnalysisDeadline deadline) {
         TermCounter counter = new TermCounter();
-        matcher.visitTokens(text, deadline.wrapVisitor(counter));
+        matcher.visitTokens(text, deadline::checkExpiry, deadline.wrapVisitor(counter));
         double lengthNorm =
                 Bm25Formula.computeLengthNorm(counter.tokenCount, Bm25Formula.computeAverageLength(statistics));
         // A page can have millions of terms, so each is kept as its index and frequency until it is serialized.

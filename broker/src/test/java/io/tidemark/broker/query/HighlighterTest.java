@@ -9,7 +9,6 @@ import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.TextConditions.Match;
 import io.tidemark.query.Deadline;
-import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.text.Analyzer;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -122,7 +121,6 @@ class HighlighterTest {
 
     /** Measures CPU time, which the machine's other load cannot shorten. */
     @Test
-    @ExpectedFailure(bug = "search/large_tickets_fail_highlight", message = "the CPU time with a timeout_ms of 5")
     void normalizationOfOneTextEndsAtTheDeadline() {
         ParsedQuery query = ParsedQuery.deferParsing(ByteString.copyFromUtf8("refund"), QuerySyntax.PLAIN)
                 .applyAnalyzer(AnalyzerKind.MULTILINGUAL);

@@ -1,4 +1,4 @@
-# Searches that wait for the vector lane hold a broker's permit (open)
+# Searches that waited for the vector lane held a broker's permit
 
 - **Found by** the independent tester of the broker's fixes. Release 0.4.0 passed the same script, so the [result quota](received-results-exhaust-broker.md) caused it.
   That fix stays, because it ended a crash.
@@ -6,5 +6,11 @@
   another collection's get of 500 kB got `overloaded`.
 - **Cause**, from the code. Once a collection's keyword results fill its quota, a search repeats its query with a permit. It keeps that permit while it waits
   for the vector lane, and below 1 GiB a broker has only one.
-- **Fix.** None was attempted.
-- **Test.** `WaitingSearchPermitTest` is expected to fail. It shows the held permits within one collection.
+  A query also failed as too large at its first such result, so its repetition waited with the permit for a stalled partition of the same lane.
+- **Fix.** A read takes a permit only after everything that it has sent is answered. `PendingQuery` waits for the read's other queries: the other lane, a scan's other
+  partitions or a fetch's later rounds. `Scatter` frees the results of a query that is too large at once, but reports it only when all partitions have answered.
+- **Tests.** `WaitingSearchPermitTest`. On separate processes, with 448 MiB, a paused vector reader, 160 hybrid searches and ids of 507 bytes,
+  all four of the other collection's gets were refused before the fix, and none after it.
+- **Cost.** A query that needs a permit starts again after its slowest reader, not after its fastest. That delay was not measured.
+- **What remains.** A reader that stalls between its first answer and the repetition still keeps that one read, and its permit, waiting until a replica answers or the
+  read's deadline passes. Below 1 GiB that is [the only permit](k50-shared-response-memory.md).

@@ -7,11 +7,12 @@ and the documents that were live at its end came back.
 
 **Cause.** A replay replaces all segments that overlap the range, and assumed that ordinary ones cover it. The loss had left a gap, so the replay added an ordinary segment.
 
-**Fix.** A range from before a loss is replayed as a whole only if ordinary segments cover it. Otherwise the other sources apply, which write only ended rows for a history segment.
+**Fix.** A range that starts before the end of a lost segment is never replayed as a whole. The other sources apply, which write only ended rows for a history segment.
+
+**First attempt.** Such a range was still replayed if ordinary segments covered it. That fixed this symptom, but would have undone the loss in an older segment
+once [a compacted range could be lost](compacted-log-blocks-repair.md).
 
 **Cost.** Such a history segment is listed as lost if it needs patches or versions whose preceding segments are gone.
 
-**Test.** `AcceptedLossTest.repairOfAHistorySegmentWithinALostRangeRevivesNoDocument`.
-
-**Not verified.** The tester derived the symptom from the code, and that test passes without the fix too. The tester's script passes, but its repair now uses
-the segment's intact files, so nothing has exercised the new condition.
+**Test.** `AcceptedLossTest.replayOfAHistorySegmentWithinALostRangeRevivesNoDocument`, which fails without the fix. The tester derived the symptom from the code,
+and it was not shown on separate processes.

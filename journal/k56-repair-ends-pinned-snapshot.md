@@ -19,5 +19,9 @@ rebuilt too. Only if ended rows have no source are the live rows rebuilt alone, 
 can still supply its source. An acceptance then keeps its snapshots after the earlier loss, and ends only those of its own collections. The cost is that all
 its snapshots are refused until then. The test is `AcceptedLossTest.repairEndsNoSnapshotWhoseEndedRowsHaveNoSource`.
 
+**An ordinary segment** still had that fallback without an acceptance. It succeeded if a source appeared between the exact rebuild and the fallback, as while an operator
+copies objects into the store. Ordinary segments now follow the same rule, and the next attempt rebuilds them exactly. The test is
+`AcceptedLossTest.repairOfAnOrdinarySegmentThatSpansALossEndsNoSnapshot`.
+
 **Test.** `HistoryRepairTest.keepsTheHistorySegmentOfARebuiltMerge`, `AcceptedLossTest.endsOnlyTheSnapshotsThatTheLossChanges` and
 `LostSegmentTest.refusesOnlyTheSnapshotsThatAnAcceptedLossHasEnded`.

@@ -17,4 +17,4 @@ Exiting without a pin too was rejected: a backup whose log disks were copied jus
 
 **Test.** `AbandonedShardsTest.aCopyThatHasCompactedFlushedEntriesIsRefusedForAPinAndNeverTruncatesTheLog`.
 
-**Cost.** If no member of a shard was restored, feeds and repairs that need its compacted entries get `unavailable`.
+**Cost.** If no member of a shard was restored, feeds that need its compacted entries get `unavailable`, and repairs [use other sources](compacted-log-blocks-repair.md).

@@ -15,8 +15,15 @@ segments in one edit. Garbage collection keeps earlier backups and their segment
 **Cost.** That repair reads the whole partition. It needs the copy's `catalog-*`.
 
 **In a partition with an accepted loss** it was not tried at first, because the rows that the loss removed would count as missing history. A backup from after the
-partition's last loss lacks those rows, so it is now used: `AcceptedLossTest.completesACopyFromBeforeAnUpgradeInAPartitionWithALoss`. If the copy precedes
-both the upgrade and a loss, such a history segment is still listed as lost.
+partition's last loss lacks those rows, so it is now used: `AcceptedLossTest.completesACopyFromBeforeAnUpgradeInAPartitionWithALoss`.
+
+**A backup from before the loss** is used too, if each damaged history segment has only other collections, or only rows that had ended by the last flush before the loss.
+The loss changed none of those rows, and the rebuild keeps no others. The tests are `AcceptedLossTest.completesACopyFromBeforeAnUpgradeAndALossInAnotherCollection`
+and `completesACopyFromBeforeAnUpgradeAndALossThatFollowsTheHistory`.
+
+**Open.** A history segment of 0.4.0 with rows of the loss's collections that ended after the loss is still listed as lost. Release 0.4.0 then applied that loss too,
+and recorded neither its segment nor `--older-documents`, so a replay could put removed documents into later snapshots. No fix was attempted for this rest.
+`AcceptedLossTest.completesACopyFromBeforeAnUpgradeAndALossThatPrecedesTheHistory` is expected to fail.
 
 **Test.** `HistoryRepairTest.completesACopyFromBeforeAnUpgrade`, `completesACopyFromBeforeAnUpgradeAfterAMergeThatLeftOnlyHistory` and
 `completesACopyAfterAMergeOfHistorySegments`.

@@ -100,7 +100,7 @@ record LineageRebuild(
         return (key, commitTs, endTs) -> endTs == Long.MAX_VALUE
                 || (step.excludedRanges.stream()
                                 .noneMatch(range -> range.getAfterTs() < commitTs && endTs <= range.getThroughTs())
-                        && step.keepsEndedRowsOfCollection.test(key.getCollectionId())
+                        && step.endedRowPredicate.keepsRow(key, commitTs, endTs)
                         && overlapping.stream().noneMatch(segment -> hasRow(segment, key, commitTs)));
     }
 

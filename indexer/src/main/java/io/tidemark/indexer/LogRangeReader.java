@@ -2,6 +2,7 @@ package io.tidemark.indexer;
 
 import com.google.common.util.concurrent.Futures;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.log.CompactedLogException;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.Mutation;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.apache.lucene.util.IOConsumer;
 
 /** Reads a past range of one partition from the log, in slices of a bounded size. */
@@ -17,6 +19,7 @@ final class LogRangeReader implements LogClient.LogConsumer {
     private final long endTs;
     private final long maxSliceBytes;
     private final IOConsumer<LogBuffer.Slice> sliceConsumer;
+    private final LongConsumer compactionListener;
     private final CompletableFuture<Long> completion = new CompletableFuture<>();
 
     // Confined to the subscription's thread.
@@ -24,13 +27,20 @@ final class LogRangeReader implements LogClient.LogConsumer {
     private long afterTs;
     private long sizeBytes;
 
+    /** @param compactionListener gets a compacted timestamp within the range before the read fails because of it */
     LogRangeReader(
-            int partition, long afterTs, long endTs, long maxSliceBytes, IOConsumer<LogBuffer.Slice> sliceConsumer) {
+            int partition,
+            long afterTs,
+            long endTs,
+            long maxSliceBytes,
+            IOConsumer<LogBuffer.Slice> sliceConsumer,
+            LongConsumer compactionListener) {
         this.partition = partition;
         this.afterTs = afterTs;
         this.endTs = endTs;
         this.maxSliceBytes = maxSliceBytes;
         this.sliceConsumer = sliceConsumer;
+        this.compactionListener = compactionListener;
     }
 
     /** Returns after the last call of the slice consumer. */
@@ -67,6 +77,17 @@ final class LogRangeReader implements LogClient.LogConsumer {
         sizeBytes = 0;
         if (throughTs >= endTs) {
             completion.complete(endTs);
+        }
+    }
+
+    @Override
+    public void handleCompaction(CompactedLogException compaction) {
+        if (compaction.getFirstCommitTs() > endTs) {
+            // All records before the compacted range were delivered.
+            applyMutations(List.of(), endTs);
+        } else if (!completion.isDone()) {
+            compactionListener.accept(Math.max(compaction.getFirstCommitTs(), afterTs + 1));
+            completion.completeExceptionally(new IOException(compaction));
         }
     }
 

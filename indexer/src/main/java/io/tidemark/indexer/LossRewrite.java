@@ -103,7 +103,7 @@ final class LossRewrite {
             boolean mayBeReplayed = !hasRowsFile
                     || DamagedSegment.listSegments(manifest).stream()
                             .anyMatch(damaged -> damaged.info().equals(segment));
-            if (mayBeReplayed && segment.getAfterTs() >= view.getLogTruncatedTs()) {
+            if (mayBeReplayed && workspace.isInLog(segment)) {
                 filter.addNewerSources(RebuildPlanner.createLogRange(segment.getAfterTs(), segment.getThroughTs()));
             }
         }

@@ -3,6 +3,7 @@ package io.tidemark.indexer;
 import com.google.common.collect.Maps;
 import io.tidemark.api.proto.MergeRecord;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.MergeFilter;
 import io.tidemark.index.segment.MergePolicy;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -10,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class RebuildPlanner {
     private final RepairWorkspace workspace;
     private final Map<String, MergeRecord> recordsByOutput;
-    private final long logTruncatedTs;
     private final long gcHorizonTs;
     private final LossOutputWriter lossOutputWriter;
 
@@ -47,21 +46,16 @@ final class RebuildPlanner {
         @Nullable
         List<SegmentInfo> olderSegments;
 
-        LongPredicate keepsEndedRowsOfCollection = _ -> true;
+        MergeFilter.RowPredicate endedRowPredicate = (_, _, _) -> true;
     }
 
     private record Ancestor(SegmentInfo segment, boolean needsEndedRows) {}
 
     RebuildPlanner(
-            RepairWorkspace workspace,
-            List<MergeRecord> lineage,
-            long logTruncatedTs,
-            long gcHorizonTs,
-            LossOutputWriter lossOutputWriter) {
+            RepairWorkspace workspace, List<MergeRecord> lineage, long gcHorizonTs, LossOutputWriter lossOutputWriter) {
         this.lossOutputWriter = lossOutputWriter;
         this.workspace = workspace;
         this.recordsByOutput = Maps.uniqueIndex(lineage, MergeRecord::getOutputName);
-        this.logTruncatedTs = logTruncatedTs;
         this.gcHorizonTs = gcHorizonTs;
     }
 
@@ -139,7 +133,7 @@ final class RebuildPlanner {
                         step.historyInputs.add(input);
                     }
                 }
-            } else if (segment.getAfterTs() >= logTruncatedTs) {
+            } else if (workspace.isInLog(segment)) {
                 addLogRange(step.sources, segment);
                 addLogRange(step.ancestors, segment);
                 if (hasEndedRows && !isLogRange(segment)) {

@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import org.apache.lucene.util.IOConsumer;
 
 /**
@@ -29,6 +31,7 @@ final class RepairWorkspace implements AutoCloseable {
     private final int partition;
     private final List<Segment> openSegments = new ArrayList<>();
     private final Set<SegmentObject> readObjects = new HashSet<>();
+    private final NavigableSet<Long> compactedTimestamps = new TreeSet<>();
     private int nameCount;
 
     RepairWorkspace(PartitionRepairer context, String taskName, int partition) {
@@ -42,9 +45,21 @@ final class RepairWorkspace implements AutoCloseable {
         return context.builder().getRetention();
     }
 
+    /** Returns false if a part of {@code range} is truncated, or if a read has found it compacted. */
+    boolean isInLog(SegmentInfo range) {
+        Long compactedTs = compactedTimestamps.higher(range.getAfterTs());
+        return range.getAfterTs() >= context.controller().getView().getLogTruncatedTs()
+                && (compactedTs == null || compactedTs > range.getThroughTs());
+    }
+
+    int getCompactedRangeCount() {
+        return compactedTimestamps.size();
+    }
+
     void readLog(long afterTs, long throughTs, IOConsumer<LogBuffer.Slice> consumer) throws IOException {
         if (afterTs < throughTs) {
-            new LogRangeReader(partition, afterTs, throughTs, context.maxPartBytes(), consumer)
+            new LogRangeReader(
+                            partition, afterTs, throughTs, context.maxPartBytes(), consumer, compactedTimestamps::add)
                     .readRange(context.log());
         }
     }

@@ -76,6 +76,25 @@ final class SegmentRepair {
     /** Returns null if the segment is lost, waits for another one, or a node is about to repair it from its cache. */
     @Nullable
     Replacement buildReplacement() throws IOException {
+        while (true) {
+            int compactedRangeCount = workspace.getCompactedRangeCount();
+            try {
+                return trySources();
+            } catch (IOException e) {
+                if (workspace.getCompactedRangeCount() == compactedRangeCount) {
+                    throw e;
+                }
+                // Only a read shows that a retained range is compacted. The next plans omit it.
+                LOG.info(
+                        "The log cannot repair segment {}: {}",
+                        info.getName(),
+                        Throwables.getRootCause(e).getMessage());
+                isBlocked = false;
+            }
+        }
+    }
+
+    private @Nullable Replacement trySources() throws IOException {
         if (target.hasOnlyDroppedCollections(view)) {
             return new Replacement("nothing, because no snapshot needs it", List.of(info), List.of());
         }
@@ -146,30 +165,21 @@ final class SegmentRepair {
                     removed.stream().mapToLong(SegmentInfo::getAfterTs).min().orElseThrow();
             long throughTs =
                     removed.stream().mapToLong(SegmentInfo::getThroughTs).max().orElseThrow();
-            if (afterTs < view.getLogTruncatedTs()) {
+            SegmentInfo range = RebuildPlanner.createLogRange(afterTs, throughTs);
+            if (!workspace.isInLog(range) || startsBeforeEndOfLoss(range)) {
                 return null;
             }
-            SegmentInfo range = RebuildPlanner.createLogRange(afterTs, throughTs);
             List<SegmentInfo> overlapping = LineageRebuild.listOverlappingSegments(manifest.getSegmentsList(), range);
             if (overlapping.size() == removed.size()) {
-                // A history segment can outlast the ordinary one whose later operations a loss has discarded.
-                boolean mayReviveRows = afterTs < manifest.getGcHorizonTs() && !coversRange(removed, range);
-                return mayReviveRows ? null : new Replacement("the log", removed, replayRange(range, removed));
+                return new Replacement("the log", removed, replayRange(range, removed));
             }
             removed = overlapping;
         }
     }
 
-    /** Returns true if the ordinary ones among {@code segments} span {@code range} without a gap. */
-    private static boolean coversRange(List<SegmentInfo> segments, SegmentInfo range) {
-        long coveredTs = range.getAfterTs();
-        for (SegmentInfo segment : MergePolicy.listOrdinarySegments(segments)) {
-            if (segment.getAfterTs() > coveredTs) {
-                return false;
-            }
-            coveredTs = segment.getThroughTs();
-        }
-        return coveredTs == range.getThroughTs();
+    /** A replay of such a range would revive the documents that the loss has removed, or whose deletes it has discarded. */
+    private boolean startsBeforeEndOfLoss(SegmentInfo range) {
+        return AcceptedLosses.listLosses(manifest).stream().anyMatch(loss -> range.getAfterTs() < loss.getThroughTs());
     }
 
     private List<SegmentInfo> replayRange(SegmentInfo range, List<SegmentInfo> removed) throws IOException {
@@ -211,8 +221,8 @@ final class SegmentRepair {
                     "nothing, because an accepted loss has ended its snapshots", List.of(info), List.of());
         }
         Replacement exact = trySource(() -> rebuildSnapshotsFrom(0, ManifestEdit.getDefaultInstance()));
-        // A history segment's readable snapshots end only if an operator accepts its loss.
-        if (exact != null || isBlocked || (target.isHistory() && !areSnapshotsLostBefore(lossHorizonTs))) {
+        // A segment's readable snapshots end only if an operator accepts its loss.
+        if (exact != null || isBlocked || !areSnapshotsLostBefore(lossHorizonTs)) {
             return exact;
         }
         return rebuildSnapshotsAfterLoss();
@@ -245,7 +255,8 @@ final class SegmentRepair {
         }
         if (horizonTs != 0) {
             // The snapshots of other collections stay readable, so their rows must not be duplicated.
-            steps.forEach(step -> step.keepsEndedRowsOfCollection = collectionIds::contains);
+            steps.forEach(
+                    step -> step.endedRowPredicate = (key, _, _) -> collectionIds.contains(key.getCollectionId()));
         }
         List<SegmentInfo> added = target.isHistory()
                 ? rebuild.writeHistorySegment(steps, List.of())
@@ -262,13 +273,13 @@ final class SegmentRepair {
             return null;
         }
         List<RebuildPlanner.Step> steps =
-                HistoryRebuild.planSteps(context.store().getObjectStore(), manifest, view);
+                HistoryRebuild.planSteps(context.store().getObjectStore(), workspace, manifest, view);
         if (steps == null) {
             return null;
         }
         List<SegmentInfo> removed = damaged.stream().map(DamagedSegment::info).toList();
-        List<SegmentInfo> added =
-                createLineageRebuild(removed, 0, this::checkReplay).writeHistorySegment(steps, List.of());
+        // The replay reads only the backup's segments, and the steps omit the rows that later losses may have changed.
+        List<SegmentInfo> added = createLineageRebuild(removed, 0, _ -> {}).writeHistorySegment(steps, List.of());
         return new Replacement(
                 "the segments of a catalog backup and the log", removed, workspace.uploadSegments(added));
     }
@@ -279,7 +290,6 @@ final class SegmentRepair {
                 workspace,
                 ControllerCalls.awaitResult(context.controller().getGarbage(true))
                         .getDamagedLineageList(),
-                view.getLogTruncatedTs(),
                 Math.max(workspace.getRetention().gcHorizonTs(), horizonTs),
                 (self, record) -> new LossRepeater(
                                 workspace, self, record, mutation -> checkReplayBefore(record.getTs(), mutation))

@@ -19,6 +19,7 @@ import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentWriter;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -519,6 +521,130 @@ class AcceptedLossTest extends RepairFixture {
         assertThat(readSnapshots(snapshotTimestamps)).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void completesACopyFromBeforeAnUpgradeAndALossInAnotherCollection(boolean isLossFirst) throws Exception {
+        controller.isLegacy = true;
+        commitToOtherCollection();
+        List<Long> snapshotTimestamps = new ArrayList<>();
+        snapshotTimestamps.add(commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert)));
+        flushLog();
+        commitToOtherCollection();
+        flushLog();
+        truncateLog();
+        Map<Path, byte[]> copy = copyStoreWithCatalog();
+        if (isLossFirst) {
+            acceptLossOfNewestSegment("rows");
+            snapshotTimestamps.add(commitOperations(Stream.of(createPatch(1))));
+            // In the log, this ends a row that the loss has removed.
+            commitToOtherCollection();
+        }
+        commitOperations(IntStream.range(0, 1100)
+                .mapToObj(document -> createOperation(document).setIsDelete(true)));
+        flushLog();
+        if (!isLossFirst) {
+            acceptLossOfNewestSegment("rows");
+        }
+
+        verifyRestoreAfterUpgrade(copy, snapshotTimestamps);
+    }
+
+    @Test
+    void completesACopyFromBeforeAnUpgradeAndALossThatFollowsTheHistory() throws Exception {
+        controller.isLegacy = true;
+        long snapshotTs = commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert));
+        flushLog();
+        truncateLog();
+        Map<Path, byte[]> copy = copyStoreWithCatalog();
+        commitOperations(IntStream.range(0, 1100).mapToObj(AcceptedLossTest::createPatch));
+        long patchTs = cluster.log.getLatestTs();
+        commitOperations(IntStream.range(0, 1100)
+                .mapToObj(document -> createOperation(document).setIsDelete(true)));
+        flushLog();
+        Path rowsFile = getObject(flushSegment(0, createUpsert(1)), "rows");
+        copy.put(rowsFile, Files.readAllBytes(rowsFile));
+        // The log is no source for this segment, although it has the earlier ones.
+        cluster.log.compactedTimestamps.add(cluster.log.changes.getLast().commitTs());
+        acceptLossOfNewestSegment("text");
+        long laterTs = commitOperations(Stream.of(createUpsert(2)));
+        commitOperations(Stream.of(createUpsert(3)));
+        flushLog();
+
+        verifyRestoreAfterUpgrade(copy, List.of(snapshotTs, patchTs, laterTs));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "restore_across_upgrade_loses_history", message = "history that the restore has lost")
+    void completesACopyFromBeforeAnUpgradeAndALossThatPrecedesTheHistory() throws Exception {
+        controller.isLegacy = true;
+        commitOperations(IntStream.range(0, 1200).mapToObj(RepairFixture::createUpsert));
+        flushLog();
+        SegmentInfo lost = flushSegment(0, createUpsert(1));
+        Map<Path, byte[]> copy = copyStoreWithCatalog();
+        loseObject(lost, "text");
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+        stopIndexer();
+        long snapshotTs = commitOperations(Stream.of(createUpsert(2)));
+        commitOperations(IntStream.range(0, 1200)
+                .mapToObj(document -> createOperation(document).setIsDelete(true)));
+        flushLog();
+
+        verifyRestoreAfterUpgrade(copy, List.of(snapshotTs));
+    }
+
+    private void acceptLossOfNewestSegment(String extension) throws Exception {
+        SegmentInfo lost = listSegments().getLast();
+        deleteCopies();
+        Files.delete(getObject(lost, extension));
+        startIndexer();
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+        stopIndexer();
+    }
+
+    private void verifyRestoreAfterUpgrade(Map<Path, byte[]> copy, List<Long> snapshotTimestamps) throws Exception {
+        assertThat(controller.getManifest(0).getSegmentsList()).anyMatch(segment -> segment.getExpiresTs() != 0);
+        Map<Long, List<StoredDocument>> expected = readSnapshots(snapshotTimestamps);
+        long rowCount = countRows();
+        controller.isLegacy = false;
+
+        repairRestoredCopy(copy);
+
+        assertThat(listLostSegments()).as("history that the restore has lost").isEmpty();
+        stopIndexer();
+        assertThat(snapshotTimestamps)
+                .noneMatch(
+                        ts -> AcceptedLosses.isSnapshotLost(controller.getManifest(0), FakeCluster.COLLECTION_ID, ts));
+        assertThat(readSnapshots(snapshotTimestamps)).isEqualTo(expected);
+        assertThat(countRows()).isEqualTo(rowCount);
+    }
+
+    /** An operator is still copying objects into the store, so a source appears within one repair attempt. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void repairOfAnOrdinarySegmentThatSpansALossEndsNoSnapshot(int failedDownloadCount) throws Exception {
+        commitToOtherCollection();
+        long snapshotTs = commitOperations(Stream.of(createUpsert(1)));
+        Path sourceFile = getObject(flushSegment(1100, createUpsert(1)), "text");
+        Map<Path, byte[]> copy = copyStore();
+        acceptLossInOtherCollection();
+        Path lateFile = Files.write(directory.resolve("late"), copy.remove(sourceFile));
+        AtomicInteger downloadCount = new AtomicInteger();
+        cluster.store.downloadListener = key -> {
+            if (sourceFile.endsWith(key) && downloadCount.getAndIncrement() == failedDownloadCount) {
+                assertThat(lateFile.toFile().renameTo(sourceFile.toFile())).isTrue();
+            }
+        };
+
+        repairRestoredCopy(copy);
+
+        assertThat(downloadCount).hasPositiveValue();
+        assertThat(AcceptedLosses.isSnapshotLost(controller.getManifest(0), FakeCluster.COLLECTION_ID, snapshotTs))
+                .as("whether the snapshot ended without an acceptance")
+                .isFalse();
+    }
+
     /** The merged history segment spans the loss, and the copy lacks the text of its one input from before the loss. */
     @Test
     void repairEndsNoSnapshotWhoseEndedRowsHaveNoSource() throws Exception {
@@ -592,6 +718,76 @@ class AcceptedLossTest extends RepairFixture {
 
         deleteCopies();
         Files.delete(getObject(history, extension));
+        startIndexer();
+        AWAIT.until(this::isStoreValid);
+
+        assertThat(readVersions()).as("live documents").isEmpty();
+    }
+
+    /** The log has the history segment's whole range, in which the loss has left no ordinary segment. */
+    @Test
+    void replayOfAHistorySegmentWithinALostRangeRevivesNoDocument() throws Exception {
+        flushSegment(9000);
+        truncateLog();
+        for (int round = 0; round < 2; round++) {
+            commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert));
+        }
+        flushLog();
+        SegmentInfo history = controller.getManifest(0).getSegmentsList().getLast();
+        assertThat(history.getExpiresTs()).isPositive();
+        assertThat(history.getAfterTs()).isGreaterThanOrEqualTo(controller.getLogTruncatedTs());
+        // Too few ended rows for a second history segment, which would overlap the truncated part of the log.
+        commitOperations(Stream.concat(
+                Stream.of(createOperation(1).setIsDelete(true)),
+                IntStream.range(20_000, 23_000).mapToObj(RepairFixture::createUpsert)));
+        flushLog();
+        assertThat(listSegments()).hasSize(1);
+        SegmentInfo lost = listSegments().getFirst();
+        deleteCopies();
+        Files.delete(getObject(lost, "rows"));
+        startIndexer();
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+        assertThat(controller.getManifest(0).getSegmentsList()).containsExactly(history);
+
+        deleteCopies();
+        Files.delete(getObject(history, "rows"));
+        startIndexer();
+        AWAIT.until(this::isStoreValid);
+
+        assertThat(readVersions().keySet())
+                .as("live documents")
+                .doesNotContain(1)
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "rows"})
+    void listsASegmentAsLostIfTheLogNodesHaveCompactedItsRange(String extension) throws Exception {
+        SegmentInfo lost = flushSegment(1000, createUpsert(1));
+        cluster.log.compactedTimestamps.add(cluster.log.changes.getLast().commitTs());
+        flushSegment(0, createUpsert(2));
+        deleteCopies();
+        Files.delete(getObject(lost, extension));
+        startIndexer();
+
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+
+        assertThat(readVersions()).containsOnlyKeys(2);
+    }
+
+    /** The older segment's records are in a shard that has compacted nothing. */
+    @Test
+    void repairRevivesNoDocumentThatTheLossOfACompactedRangeRemoved() throws Exception {
+        commitToOtherCollection();
+        flushSegment(1000, createUpsert(1));
+        flushSegment(0, createOperation(1).setIsDelete(true));
+        cluster.log.compactedTimestamps.add(cluster.log.changes.getLast().commitTs());
+        acceptLossOfNewestSegment("rows");
+
+        deleteCopies();
+        Files.delete(getObject(listSegments().getFirst(), "rows"));
         startIndexer();
         AWAIT.until(this::isStoreValid);
 

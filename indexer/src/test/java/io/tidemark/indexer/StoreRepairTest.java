@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -298,5 +299,25 @@ class StoreRepairTest extends RepairFixture {
         startIndexer();
 
         verifyRepair();
+    }
+
+    @Test
+    void rebuildsFromMergeInputsIfTheLogNodesHaveCompactedTheRange() throws Exception {
+        long compactedTs = commitOperations(IntStream.range(0, 100).mapToObj(RepairFixture::createUpsert));
+        flushLog();
+        Map<Path, byte[]> copy = copyStore();
+        commitOperations(IntStream.range(100, 200).mapToObj(RepairFixture::createUpsert));
+        flushLog();
+        assertThat(listSegments()).hasSize(1);
+        List<StoredDocument> expected = cluster.readDocuments(0, cluster.log.getLatestTs());
+        wipeIndexer();
+        restoreStore(copy);
+        cluster.log.compactedTimestamps.add(compactedTs);
+        startIndexer();
+        AWAIT.until(this::isStoreValid);
+
+        assertThat(cluster.readDocuments(0, cluster.log.getLatestTs()))
+                .isNotEmpty()
+                .isEqualTo(expected);
     }
 }

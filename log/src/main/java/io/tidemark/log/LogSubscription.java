@@ -3,6 +3,7 @@ package io.tidemark.log;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.log.CompactedLogException;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.LogClient.LogConsumer;
 import io.tidemark.api.log.Mutation;
@@ -82,6 +83,9 @@ final class LogSubscription implements LogClient.Subscription {
             }
             isFailing = failure != null;
             deliverMutations();
+            if (failure instanceof CompactedLogException compaction) {
+                callConsumer(() -> consumer.handleCompaction(compaction));
+            }
         }
     }
 

@@ -1,7 +1,9 @@
 package io.tidemark.log;
 
+import io.grpc.Status;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.log.CompactedLogException;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ShardRange;
 import io.tidemark.log.ConsumerEnvironment.Event;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -42,6 +45,9 @@ final class ShardReader implements AutoCloseable {
     private final Queue<Entry> verifiedEntries = new ArrayDeque<>();
 
     private final Map<String, Long> failureNanos = new HashMap<>();
+    /** The index above which each member last refused a new stream, because it had compacted the next entry. */
+    private final Map<String, Long> refusedIndexesByMember = new HashMap<>();
+
     private LogShard shard;
     private int memberIndex;
     private String preferredMember = "";
@@ -54,6 +60,7 @@ final class ShardReader implements AutoCloseable {
     // Every entry above `verifiedIndex` and through this index is in `entries`.
     private long throughIndex = -1;
     private @Nullable PageStream stream;
+    private long streamAfterIndex;
     private @Nullable Probe probe;
 
     /** A stream without entries, whose first page shows that {@code member} is reachable. */
@@ -98,7 +105,7 @@ final class ShardReader implements AutoCloseable {
                 } else {
                     leaveSuspectedMember();
                 }
-                receivePage();
+                receivePage(range);
             }
         }
     }
@@ -237,10 +244,11 @@ final class ShardReader implements AutoCloseable {
                         .build());
     }
 
-    private void receivePage() throws InterruptedException {
+    private void receivePage(ShardRange range) throws InterruptedException {
         String member = shard.getMembers(memberIndex);
         if (stream == null) {
             stream = openStream(member, throughIndex);
+            streamAfterIndex = throughIndex;
         }
         // The timeout doubles after each round over all members, so that a member that is merely slow can reply.
         long timeoutMs =
@@ -260,12 +268,27 @@ final class ShardReader implements AutoCloseable {
                 }
             }
             case Event.End() -> close();
-            case Event.Failure(Throwable cause) -> throw abandonMember(member, String.valueOf(cause.getMessage()));
+            case Event.Failure(Throwable cause) -> {
+                TidemarkException failure = abandonMember(member, String.valueOf(cause.getMessage()));
+                // An older stream may have failed at an entry that the reader has skipped since.
+                if (Status.fromThrowable(cause).getCode() == Status.Code.OUT_OF_RANGE
+                        && streamAfterIndex == throughIndex) {
+                    refusedIndexesByMember.put(member, throughIndex);
+                }
+                throw isNextEntryCompacted()
+                        ? new CompactedLogException(shard.getId(), range.getFirstCommitTs())
+                        : failure;
+            }
             case null -> {
                 health.recordTimeout(member);
                 throw abandonMember(member, "no entry within " + timeoutMs + " ms");
             }
         }
+    }
+
+    private boolean isNextEntryCompacted() {
+        return shard.getMembersList().stream()
+                .allMatch(member -> Objects.equals(refusedIndexesByMember.get(member), throughIndex));
     }
 
     /** Once every member has been tried, a page that is arriving may take longer than {@code timeoutMs}. */

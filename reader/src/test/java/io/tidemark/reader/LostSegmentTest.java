@@ -108,7 +108,6 @@ class LostSegmentTest extends ReaderFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "lost_legacy_segment_refuses_later_collections", message = "the read of a later collection")
     void servesALaterCollectionBesideALostLegacySegment() throws Exception {
         loseSegmentWithoutCollectionList();
         PartitionManifest.Builder manifest = cluster.controller.getManifest(0).toBuilder();

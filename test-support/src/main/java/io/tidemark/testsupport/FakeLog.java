@@ -6,6 +6,7 @@ import io.tidemark.api.AttributePatches;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.log.CompactedLogException;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.WriteRecord;
@@ -14,7 +15,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,6 +33,8 @@ public final class FakeLog implements LogClient {
     public final AtomicInteger openSubscriptionCount = new AtomicInteger();
     public final AtomicLong deliveredMutationCount = new AtomicLong();
     public volatile boolean isDeliveryPaused;
+    /** The timestamps of retained records that all members of their shard have compacted. */
+    public final NavigableSet<Long> compactedTimestamps = new ConcurrentSkipListSet<>();
     /** Runs before an appended record is sequenced; it may throw the append's failure. */
     public volatile Runnable appendAction = () -> {};
 
@@ -140,6 +145,15 @@ public final class FakeLog implements LogClient {
                 if (position < controller.getLogTruncatedTs()) {
                     consumer.handleFailure(new TidemarkException(ErrorCode.SNAPSHOT_EXPIRED, "The log is truncated"));
                     return;
+                }
+                Long compactedTs = compactedTimestamps.higher(position);
+                if (compactedTs != null && compactedTs <= throughTs) {
+                    throughTs = compactedTs - microsPerRecord;
+                    if (throughTs <= position) {
+                        consumer.handleCompaction(new CompactedLogException(0, compactedTs));
+                        Thread.sleep(20);
+                        continue;
+                    }
                 }
                 List<Mutation> mutations = listMutations(position, throughTs).stream()
                         .filter(mutation -> partitions.get(mutation.operation().getPartition()))

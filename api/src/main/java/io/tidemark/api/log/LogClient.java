@@ -38,6 +38,9 @@ public interface LogClient {
         /** Receives a bounded batch of whole records, maybe empty. Nothing else commits through {@code throughTs}. */
         void applyMutations(List<Mutation> mutations, long throughTs);
 
+        /** The subscription keeps retrying, because a member's disk may yet be restored. */
+        default void handleCompaction(CompactedLogException compaction) {}
+
         /** Ends the subscription: the log was truncated past its position, or {@code applyMutations} threw. */
         void handleFailure(TidemarkException failure);
     }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** A real local store with switchable failures. A failed upload leaves its objects behind, as a timed-out one can. */
@@ -31,6 +32,8 @@ public final class FaultyStore implements ObjectStore {
     public volatile boolean isListingFailing;
     public volatile boolean isUploadFailing;
     public volatile boolean isDownloadFailing;
+    /** Gets the key before each download. */
+    public volatile Consumer<String> downloadListener = _ -> {};
 
     private final ObjectStore delegate;
 
@@ -49,6 +52,7 @@ public final class FaultyStore implements ObjectStore {
 
     @Override
     public void getObject(String key, Path target) throws IOException {
+        downloadListener.accept(key);
         injectFailure(isDownloadFailing);
         // Like a remote store, which cannot link a file.
         DiskLimits.getDisk(target).checkUnreservedSpace(delegate.readObject(key).length);

@@ -229,7 +229,7 @@ final class Replica {
         if (needsReload()) {
             return;
         }
-        if (LegacySegments.hasLegacySegment(manifest)) {
+        if (isMigrationPending(manifest)) {
             // The cached legacy files stay until then, because they can repair the object store.
             if (!isMigrationLogged) {
                 LOG.info("Partition {} loads once an indexer has migrated its segments of release 0.3.0", partition);
@@ -251,6 +251,14 @@ final class Replica {
         installExecutor.execute(() -> runInstallation(loadListener));
     }
 
+    /** A lost segment cannot be migrated, so the replica loads without it. */
+    private static boolean isMigrationPending(PartitionManifest manifest) {
+        return manifest.getSegmentsList().stream()
+                .filter(LegacySegments::isLegacy)
+                .anyMatch(legacy -> DamagedSegment.listSegments(manifest).stream()
+                        .noneMatch(damaged -> damaged.isLost() && damaged.info().equals(legacy)));
+    }
+
     /** The next replica verifies the cached segment files, downloads a damaged one again, and replays the log for the runs. */
     private void retireIfDamaged() {
         for (BlockVerifier verifier : index.listVerifiers()) {
@@ -266,6 +274,11 @@ final class Replica {
         boolean wasLoaded = isLoaded();
         try {
             PartitionManifest manifest = view.getManifest(partition);
+            if (isMigrationPending(manifest)) {
+                // A lost legacy segment was restored after this installation was scheduled.
+                installation.recordEnd();
+                return;
+            }
             restoreRuns(manifest.getFlushedTs());
             installManifest(manifest);
             lacksDiskSpace = false;
@@ -395,6 +408,10 @@ final class Replica {
         List<DamagedSegment> unavailable = new ArrayList<>();
         if (damaged.stream().anyMatch(DamagedSegment::isLost)) {
             for (DamagedSegment segment : damaged) {
+                if (LegacySegments.isLegacy(segment.info())) {
+                    unavailable.add(segment);
+                    continue;
+                }
                 try {
                     fetchObjects(listRequiredObjects(List.of(segment.info())));
                 } catch (DamagedObjectException _) {

@@ -11,4 +11,4 @@ It asks when it resumes, at its end, and before it advances that timestamp by 1 
 **Test.** `ImportOutageTest`.
 
 **Cost.** A read of one change at each of those points. A checkpoint of an older release has no timestamp, and resumes unchecked.
-An accepted loss goes unnoticed once the checkpoint is older than the retained log.
+The check at first [missed most accepted losses](import-misses-accepted-loss.md), and [stalled on a slow link](import-restore-check-downloads-feed.md).

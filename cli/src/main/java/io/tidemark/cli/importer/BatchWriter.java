@@ -51,6 +51,7 @@ public final class BatchWriter {
     private final int batchSize;
     private final List<BatchQueue> queues;
     private final ImportCounts counts;
+    private final AtomicLong firstCommitTs = new AtomicLong();
     private final AtomicLong lastCommitTs = new AtomicLong();
     /** The starts of the batches that have not committed. */
     private final NavigableMap<Long, InputPosition> pendingStarts = new ConcurrentSkipListMap<>();
@@ -137,17 +138,29 @@ public final class BatchWriter {
         return lastCommitTs.get();
     }
 
-    /** Takes over the last commit of an earlier run. Returns false if the cluster may have lost it. */
-    boolean tryResumeAfter(long commitTs) {
-        lastCommitTs.set(commitTs);
-        return isCommitRetained(commitTs);
+    /** Returns 0 until a batch commits. */
+    long getFirstCommitTs() {
+        return firstCommitTs.get();
+    }
+
+    /** Takes over the range of an earlier run's commits. Returns false if the cluster may have lost one of them. */
+    boolean tryResumeAfter(long firstTs, long lastTs) {
+        firstCommitTs.set(firstTs);
+        lastCommitTs.set(lastTs);
+        return isCommitRetained(lastTs) && isCommitRetained(firstTs);
+    }
+
+    /** A restore removes the last commit. An accepted loss does not pause writes, so it may precede all commits but the first. */
+    void checkAllCommitsRetained() {
+        checkCommitRetained(lastCommitTs.get());
+        checkCommitRetained(firstCommitTs.get());
     }
 
     private boolean isCommitRetained(long commitTs) {
         return commitTs == 0 || !collection.mayHaveLostCommit(commitTs);
     }
 
-    void checkCommitRetained(long commitTs) {
+    private void checkCommitRetained(long commitTs) {
         if (!isCommitRetained(commitTs)) {
             throw new ImportException("commit_ts " + commitTs, LOST_ROWS_MESSAGE + "; import all rows again");
         }
@@ -159,6 +172,7 @@ public final class BatchWriter {
         if (Math.abs(commitTs - previousTs) >= MIN_RESTORE_GAP_MICROS) {
             checkCommitRetained(Math.min(commitTs, previousTs));
         }
+        firstCommitTs.updateAndGet(firstTs -> firstTs == 0 ? commitTs : Math.min(firstTs, commitTs));
         lastCommitTs.set(Math.max(commitTs, previousTs));
     }
 

@@ -15,6 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The content of a checkpoint file: the rows that an import has committed to one collection.
  *
+ * @param firstCommitTs at or below the commits of the rows before {@code position}; 0 in a file of an older release
  * @param lastCommitTs at or above the commits of the rows before {@code position}; 0 in a file of an older release
  * @param hasPendingWrites whether a write of the import may still commit. Release 0.4.0 stored a time, or 0 for false.
  */
@@ -22,6 +23,7 @@ record Checkpoint(
         String collection,
         long createdTs,
         InputPosition position,
+        long firstCommitTs,
         long lastCommitTs,
         @JsonAlias("quiet_epoch_ms") boolean hasPendingWrites) {
     /** Returns null if there is no file. */
@@ -31,8 +33,9 @@ record Checkpoint(
         }
         try {
             JsonNode content = Json.MAPPER.readTree(file);
-            if (content instanceof ObjectNode fields && !fields.has("last_commit_ts")) {
-                fields.put("last_commit_ts", 0);
+            if (content instanceof ObjectNode fields) {
+                fields.putIfAbsent("first_commit_ts", fields.numberNode(0));
+                fields.putIfAbsent("last_commit_ts", fields.numberNode(0));
             }
             return Json.MAPPER
                     .readerFor(Checkpoint.class)

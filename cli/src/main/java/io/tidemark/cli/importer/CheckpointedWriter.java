@@ -40,12 +40,12 @@ final class CheckpointedWriter implements AutoCloseable {
         this.latestTsReader = latestTsReader;
         this.messages = messages;
         start = Objects.requireNonNullElse(
-                Checkpoint.readFile(file), new Checkpoint(collection, createdTs, InputPosition.START, 0, false));
+                Checkpoint.readFile(file), new Checkpoint(collection, createdTs, InputPosition.START, 0, 0, false));
         if (!start.collection().equals(collection) || start.createdTs() != createdTs) {
             throw createMismatch(
                     "it belongs to another collection, or to a dropped one named '" + start.collection() + "'");
         }
-        if (!writer.tryResumeAfter(start.lastCommitTs())) {
+        if (!writer.tryResumeAfter(start.firstCommitTs(), start.lastCommitTs())) {
             throw createMismatch(BatchWriter.LOST_ROWS_MESSAGE);
         }
     }
@@ -93,10 +93,16 @@ final class CheckpointedWriter implements AutoCloseable {
 
     private void saveCheckpoint() {
         boolean hasPendingWrites = !timer.isShutdown() || writer.hasPendingBatch();
-        // Read first, so that the timestamp covers all of its rows.
+        // Read first, so that the timestamps cover all of its rows.
         InputPosition position = writer.getCommittedPosition();
         try {
-            new Checkpoint(start.collection(), start.createdTs(), position, writer.getLastCommitTs(), hasPendingWrites)
+            new Checkpoint(
+                            start.collection(),
+                            start.createdTs(),
+                            position,
+                            writer.getFirstCommitTs(),
+                            writer.getLastCommitTs(),
+                            hasPendingWrites)
                     .writeFile(file);
         } catch (IOException exception) {
             throw new ImportException(file.toString(), "cannot save the checkpoint: " + exception);

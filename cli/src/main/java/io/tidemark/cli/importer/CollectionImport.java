@@ -88,7 +88,7 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
      * message, if the rows did not become searchable.
      */
     public boolean finishImport() throws IOException {
-        writer.checkCommitRetained(writer.getLastCommitTs());
+        writer.checkAllCommitsRetained();
         writer.checkVersionTies();
         Integer dimensionCount = openCollection(options.settings()).vectorDimensions();
         if (checkpointedWriter != null) {

@@ -79,7 +79,7 @@ public interface StoredCollection {
         @Override
         public boolean mayHaveLostCommit(long commitTs) {
             try {
-                var _ = client.getChanges(name, commitTs, 1);
+                client.checkChangesReadable(name, commitTs);
                 return false;
             } catch (TidemarkClientException failure) {
                 return switch (failure.getCode()) {

@@ -24,6 +24,11 @@ final class FakeCollection implements StoredCollection {
         resumedTs = lastCommitTs;
     }
 
+    synchronized void acceptLossOfAllRows() {
+        reference = new WriteResolver();
+        resumedTs = ++lastCommitTs;
+    }
+
     synchronized void restartCluster() {
         lastCommitTs += 5_000_000;
     }

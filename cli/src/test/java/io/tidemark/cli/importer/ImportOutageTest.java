@@ -3,12 +3,18 @@ package io.tidemark.cli.importer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.proto.Epoch;
 import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.client.Document;
+import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,6 +66,23 @@ class ImportOutageTest {
     }
 
     @Test
+    void lossBetweenCloseCommitsFailsTheImportAndItsResumption(@TempDir Path directory) {
+        Path file = directory.resolve("checkpoint");
+        BatchWriter writer = collection.createWriter(1);
+        try (CheckpointedWriter checkpointed =
+                new CheckpointedWriter(file, "c", 1, writer, collection::getLatestTs, _ -> {})) {
+            checkpointed.addOperation(createRow(0));
+            writer.flushBatches();
+            collection.acceptLossOfAllRows();
+            checkpointed.addOperation(createRow(1));
+            writer.flushBatches();
+        }
+
+        assertThatThrownBy(writer::checkAllCommitsRetained).hasMessageContaining("accepted a loss");
+        assertThatThrownBy(() -> importRows(file, 3)).hasMessageContainingAll("cannot resume", "accepted a loss");
+    }
+
+    @Test
     void recognizesTheMessageForASkippedTimestamp() {
         EpochHistory history = EpochHistory.newBuilder()
                 .addEpochs(Epoch.newBuilder().setAfterTs(1).setResumedTs(9))
@@ -80,6 +103,24 @@ class ImportOutageTest {
             writer.flushBatches();
 
             assertThat(counts.summarizeRows().documentCount()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void checksACommitWithoutDownloadingAChange() throws IOException {
+        HttpServer broker = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        broker.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(exchange.getRequestMethod().equals("HEAD") ? 200 : 405, -1);
+            }
+        });
+        broker.start();
+        try (TidemarkClient client = new TidemarkClient(
+                List.of(URI.create("http://localhost:" + broker.getAddress().getPort())))) {
+            assertThat(new StoredCollection.Remote(client, "c").mayHaveLostCommit(1))
+                    .isFalse();
+        } finally {
+            broker.stop(0);
         }
     }
 }

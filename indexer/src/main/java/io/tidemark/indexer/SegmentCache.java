@@ -1,12 +1,12 @@
 package io.tidemark.indexer;
 
 import io.tidemark.api.cluster.SegmentObject;
-import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.keyword.KeywordComponent;
 import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.Segment;
 import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.index.segment.UnreadableFileException;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.index.vector.VectorComponent;
@@ -60,11 +60,12 @@ final class SegmentCache {
     <T> T readSegments(
             int partition, List<SegmentInfo> segments, List<IndexComponent<?>> components, IOSupplier<T> reader)
             throws IOException {
-        for (SegmentInfo segment : segments) {
-            for (SegmentFile file : SegmentFiles.listRequiredFiles(segment, components)) {
-                store.fetchObject(
-                        new SegmentObject(partition, segment.getName(), file), getDirectory(partition), false);
-            }
+        List<SegmentObject> objects = segments.stream()
+                .flatMap(segment -> SegmentFiles.listRequiredFiles(segment, components).stream()
+                        .map(file -> new SegmentObject(partition, segment.getName(), file)))
+                .toList();
+        for (SegmentObject object : objects) {
+            store.fetchObject(object, getDirectory(partition), false);
         }
         try {
             try {
@@ -81,6 +82,10 @@ final class SegmentCache {
             Files.deleteIfExists(e.getFile());
             retainOpenSegments(partition, List.of());
             throw e;
+        } catch (UnreadableFileException e) {
+            retainOpenSegments(partition, List.of());
+            store.deleteUnreadableCopy(e.getFile(), objects);
+            throw e;
         }
     }
 
@@ -94,6 +99,10 @@ final class SegmentCache {
                 VerifiedStore.verifyCopy(object, getDirectory(object.partition()));
             } catch (NoSuchFileException | CorruptSegmentException e) {
                 retainOpenSegments(object.partition(), List.of());
+                throw e;
+            } catch (UnreadableFileException e) {
+                retainOpenSegments(object.partition(), List.of());
+                store.deleteUnreadableCopy(e.getFile(), List.of(object));
                 throw e;
             }
         }

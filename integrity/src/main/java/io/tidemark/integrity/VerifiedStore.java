@@ -102,12 +102,7 @@ public final class VerifiedStore {
             }
         } catch (NoSuchFileException | CorruptSegmentException e) {
             // The local disk may be at fault, so only a read that bypasses it counts.
-            try {
-                verifyObject(object, _ -> {});
-            } catch (DamagedObjectException damage) {
-                reportDamage(object, damage.getFinding().getReason());
-                throw damage;
-            }
+            verifyObjectOrReportDamage(object);
             throw e;
         } finally {
             lock.unlock();
@@ -121,6 +116,28 @@ public final class VerifiedStore {
         } catch (CorruptSegmentException e) {
             Files.deleteIfExists(e.getFile());
             throw e;
+        }
+    }
+
+    /** Deletes {@code file}, a copy of one of {@code objects}. Keeps it and throws unless the store's object is valid. */
+    public void deleteUnreadableCopy(Path file, List<SegmentObject> objects) throws IOException {
+        for (SegmentObject object : objects) {
+            if (file.endsWith(object.getKey())) {
+                if (object.isDamaged(view)) {
+                    throw new DamagedObjectException(object.getKey(), "it is not repaired yet");
+                }
+                verifyObjectOrReportDamage(object);
+                Files.deleteIfExists(file);
+            }
+        }
+    }
+
+    private void verifyObjectOrReportDamage(SegmentObject object) throws IOException {
+        try {
+            verifyObject(object, _ -> {});
+        } catch (DamagedObjectException damage) {
+            reportDamage(object, damage.getFinding().getReason());
+            throw damage;
         }
     }
 

@@ -12,6 +12,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Files;
@@ -102,10 +103,20 @@ public final class SegmentFiles {
             verifyChunks(
                     path,
                     arena.allocate(getChunkBytes(file)).asByteBuffer(),
-                    channel::read,
+                    chunk -> readLocalFile(path, channel, chunk),
                     file,
                     chunkListener,
                     contentConsumer);
+        }
+    }
+
+    private static int readLocalFile(Path path, FileChannel channel, ByteBuffer chunk) throws IOException {
+        try {
+            return channel.read(chunk);
+        } catch (ClosedChannelException interruption) {
+            throw interruption;
+        } catch (IOException e) {
+            throw new UnreadableFileException(path, e);
         }
     }
 

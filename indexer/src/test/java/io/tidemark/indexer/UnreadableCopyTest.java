@@ -1,0 +1,82 @@
+package io.tidemark.indexer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.proto.SegmentFile;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.integrity.VerifiedStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The cached copy is a directory with the object's size: it opens, and every read fails. */
+class UnreadableCopyTest {
+    @TempDir
+    Path directory;
+
+    private SegmentCache cache;
+    private SegmentInfo segment;
+    private Path copyPath;
+    private Path objectPath;
+
+    @BeforeEach
+    void createUnreadableCopy() throws IOException {
+        var controller = new StateMachineController(1);
+        cache = new SegmentCache(
+                directory.resolve("cache"),
+                new VerifiedStore(new FakeCluster(directory, controller).store, controller));
+        copyPath = Files.createDirectories(cache.getDirectory(0).resolve("a1-p0-0.rows"));
+        ByteBuffer content = ByteBuffer.allocate((int) Files.size(copyPath));
+        assumeTrue(content.capacity() >= 80, "an empty directory is smaller than a segment file's header and footer");
+        var checksum = new CRC32();
+        checksum.update(content.array(), 0, content.capacity() - Long.BYTES);
+        content.putLong(content.capacity() - Long.BYTES, checksum.getValue());
+        objectPath = Files.write(directory.resolve("store/a1-p0-0.rows"), content.array());
+        segment = SegmentInfo.newBuilder()
+                .setName("a1-p0-0")
+                .addFiles(SegmentFile.newBuilder()
+                        .setExtension("rows")
+                        .setSizeBytes(content.capacity())
+                        .setChecksum(checksum.getValue()))
+                .build();
+    }
+
+    private void readSegment() throws IOException {
+        var _ = cache.readSegments(0, List.of(segment), List.of(), () -> {
+            SegmentFiles.verifyFiles(cache.getDirectory(0), segment, List.of());
+            return segment;
+        });
+    }
+
+    @Test
+    void retryDownloadsAnUnreadableCopyAgain() throws IOException {
+        assertThatIOException().isThrownBy(this::readSegment);
+        readSegment();
+        assertThat(copyPath).hasSameBinaryContentAs(objectPath);
+    }
+
+    @Test
+    void verificationAfterATaskDeletesAnUnreadableCopy() {
+        var object = new SegmentObject(0, segment.getName(), segment.getFiles(0));
+        assertThatIOException().isThrownBy(() -> cache.verifyCopies(List.of(object)));
+        assertThat(copyPath).doesNotExist();
+    }
+
+    @Test
+    void keepsAnUnreadableCopyOfAMissingObject() throws IOException {
+        Files.delete(objectPath);
+        assertThatIOException().isThrownBy(this::readSegment);
+        assertThat(copyPath).exists();
+    }
+}

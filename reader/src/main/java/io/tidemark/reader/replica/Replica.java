@@ -17,6 +17,7 @@ import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
 import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.index.segment.UnreadableFileException;
 import io.tidemark.integrity.DamagedObjectException;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.platform.BackgroundBudget;
@@ -385,6 +386,10 @@ final class Replica {
                 if (installedVersion == NOT_LOADED && corruptFiles.size() == 1) {
                     deleteCorruptFiles(objects);
                 }
+            } catch (UnreadableFileException e) {
+                // The next installation downloads it again.
+                store.deleteUnreadableCopy(e.getFile(), objects);
+                throw e;
             }
         }
     }

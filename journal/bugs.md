@@ -7,10 +7,10 @@ and D numbers are disagreements between documents.
 
 | Bug | Test | Journal |
 |---|---|---|
-| A copy of the store that takes over an hour; no fix was attempted | `DamageRecordsTest` | [entry](slow-store-copy.md) |
+| A copy of the store that outlasts an erasure under a tight `max_erasure_delay`; it conflicts with P9 | `CatalogBackupWriterTest` | [entry](slow-store-copy.md) |
 | A return to a backup with a slow wall clock, if no node has evidence; no fix is possible | `ClockFailoverTest` | [entry](restore-with-slow-clock.md) |
 | K10, the rest: foreign log disks of 0.3.0 that match by coincidence; no fix is possible | `ShardProvenanceTest` | [entry](k10-foreign-log-disks-confirm-each-other.md) |
-| `import_older_delete_wins`, the rest: finer dates that the sample misses | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
+| `import_older_delete_wins`, the rest: rows that an earlier release imported; no fix is possible | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
 | K13, the rest: bytes that change back within one search without a write to the file | `OpenFileDamageTest` | [entry](k13-open-file-damage.md) |
 | K8, below half of the minimum free space | `LocalObjectStoreTest` | [entry](k8-linked-cache-copy.md) |
 | K35: a lost segment delays erasure | `DamageRecordsTest` | [entry](k35-lost-segment-delays-erasure.md) |
@@ -21,19 +21,17 @@ and D numbers are disagreements between documents.
 | K46: a new cluster lacks its later capacity | `NewClusterTest` | [entry](r2-new-cluster.md) |
 | K48: latency in overload; the test covers writes, and a fix was reverted | `WriteCreditsTest` | [entry](k48-commit-latency-in-overload.md) |
 | A second return to a backup with slow clocks is not confirmed after an election | `RollbackGuardTest` | [entry](slow-clock-restore-not-confirmed.md) |
-| `purge_fills_disk_and_stops_writes` | `IndexerDiskSpaceTest` | [entry](purge-fills-disk.md) |
+| `purge_fills_disk_and_stops_writes`, the rest: a partition that is larger than the space above the minimum | `RewriteAdmissionTest` | [entry](purge-fills-disk.md) |
 | A log node's heap grows without cuts | `ShardStateTest` | [entry](shard-reports-grow-without-cuts.md) |
 | Queries with permits bypass a merger's quota | `MergerBacklogTest` | [entry](received-results-exhaust-broker.md) |
 | A mixed batch waits with its first collection's uploads | `BatchUploadTest` | [entry](batch-uploads-share-one-quota.md) |
-| The normalization of one long text outlasts the deadline | `HighlighterTest` | [entry](large-tickets-fail-highlight.md) |
 | K51: an import delays other searches | `SearchBesideImportTest` | [entry](k51-import-delays-searches.md) |
 | K50, the rest: very large responses in a heap below 1 GiB | `MemoryBudgetTest` | [entry](k50-shared-response-memory.md) |
-| `returned_indexer_stops_flushes`; the test shows only the overwritten node record | `NodeRegistryTest` | [entry](returned-indexer-stops-flushes.md) |
 | K66, K67; the cause is shown in simulation only, and two fixes failed | `ReadQueueTest` | [entry](k66-shedding-sustains-itself.md) |
 | K41: refusals after an outage; shown in simulation | `ReadQueueTest` | [entry](k41-refusals-after-an-outage.md) |
+| `import_range_row_blocks_resume`, the rest: a pipe | `RangeCellCheckTest` | [entry](import-r-range.md) |
+| K49, the rest: large writes on slow cores; intermittent, and no fix was attempted | `LimitsTest` | [entry](k49-concurrent-large-writes.md) |
 | K39's scenario, R3, K40, K69: refusals and latency near capacity | `AvailabilityTest` | [entry](scenario-runs-of-0.5.0.md) |
-| `waiting_results_hold_permit` | `WaitingSearchPermitTest` | [entry](waiting-results-hold-permit.md) |
-| `collection_takes_two_memory_shares` | `MemoryBudgetTest` | [entry](collection-takes-two-memory-shares.md) |
 | `lost_legacy_segment_refuses_later_collections` | `LostSegmentTest` | [entry](lost-legacy-segment-refuses-later-collections.md) |
 
 ## Open, without a test
@@ -175,8 +173,10 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [batched_small_responses_exhaust_broker](batched-small-responses-exhaust-broker.md) | `StalledClientTest` |
 | [blocked_reads_fill_shared_window](blocked-reads-fill-shared-window.md) | `ReadQueueTest` |
 | [broker_cut_off_from_shard_leaders](broker-cut-off-from-shard-leaders.md) | `SlowLinkTest` |
+| [busy_import_misses_accepted_loss](import-misses-accepted-loss.md) | `ImportOutageTest` |
 | [chunked_searches_refuse_other_collections](chunked-searches-refuse-other-collections.md) | `StalledClientTest` |
 | [cluster_up_kills_long_migration](cluster-up-kills-long-migration.md) | `OperatorCommandsTest` |
+| [collection_takes_two_memory_shares](collection-takes-two-memory-shares.md) | `MemoryBudgetTest` |
 | [commands_exit_zero_on_failure](commands-exit-zero-on-failure.md) | `CommandOutcomeTest` |
 | [commit_limit_outlives_overload](k48-commit-latency-in-overload.md) | None; the change was reverted |
 | [compacted_log_blocks_repair](compacted-log-blocks-repair.md) | `StoreRepairTest` |
@@ -206,14 +206,20 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [import_false_refusals](import-false-refusals.md) | `InputFormatsTest` |
 | [import_list_unescapes_text](import-list-unescapes-text.md) | `InputFormatsTest` |
 | [import_markdown_rule_row](import-markdown-rule-row.md) | `InputFormatsTest` |
+| [import_markdown_rule_without_outer_bars](import-markdown-rule-row.md) | `InputFormatsTest` |
 | [import_misread_cells](import-misread-cells.md) | `EscapeCheckTest` |
 | [import_mysql_output](import-mysql-output.md) | `InputFormatsTest` |
+| [import_null_hides_nested_column](import-null-hides-nested-column.md) | `InputFormatsTest` |
 | [import_older_delete_wins](import-older-delete-wins.md) | `VersionedImportTest` |
+| [import_older_delete_wins_after_replacement](import-older-delete-wins.md) | `VersionedImportTest` |
 | [import_psql_continuation](import-psql-continuation.md) | `InputFormatsTest` |
+| [import_python_containers](import-python-containers.md) | `ListCellsTest` |
 | [import_r_vectors](import-r-vectors.md) | `InputFormatsTest` |
+| [import_range_row_blocks_resume](import-r-range.md) | `RangeCellCheckTest` |
 | [import_refuses_valid_rows](import-refuses-valid-rows.md) | `InputFormatsTest` |
 | [import_renamed_second_header](import-renamed-second-header.md) | `InputFormatsTest` |
 | [import_repeated_header_rule](import-header-rule.md) | `InputFormatsTest` |
+| [import_restore_check_downloads_feed](import-restore-check-downloads-feed.md) | `ImportOutageTest`, `TidemarkClientTest` |
 | [invalid_key_line_stops_restart](invalid-key-line-stops-restart.md) | `AuthenticatorTest` |
 | [java_batch_waits_for_large_response](java-batch-waits-for-large-response.md) | `BatchTest`, `RequestBatcherTest` |
 | [large_write_answered_after_timeout](large-write-answered-after-timeout.md) | `WriteTimeoutTest` |
@@ -228,9 +234,11 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [new_reader_accepts_stale_copy](new-reader-accepts-stale-copy.md) | `StoreOwnershipTest` |
 | [newer_log_disk_lacks_retained_changes](newer-log-disk-lacks-retained-changes.md) | `AbandonedShardsTest` |
 | [newer_log_disk_truncates_restore](newer-log-disk-lacks-retained-changes.md) | `AbandonedShardsTest` |
+| [normalization_outlasts_deadline](large-tickets-fail-highlight.md) | `HighlighterTest` |
 | [old_location_takes_store_back](old-location-takes-store-back.md) | `StoreOwnershipTest` |
 | [phrase_cursor_across_upgrade](phrase-cursor-across-upgrade.md) | `CursorCodecTest` |
 | [prefetched_pages_exhaust_consumer](prefetched-pages-exhaust-consumer.md) | `PrefetchTest` |
+| [purge_fills_disk_and_stops_writes](purge-fills-disk.md) | `RewriteAdmissionTest` |
 | [purge_leaves_reader_upload](purge-leaves-reader-upload.md) | `GarbageCollectorTest` |
 | [purge_leaves_upload_of_replaced_segment](purge-leaves-upload-of-replaced-segment.md) | `GarbageCollectorTest` |
 | [purge_skips_unused_raft_files](purge-skips-unused-raft-files.md) | `OperatorCommandsTest` |
@@ -249,7 +257,9 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [restore_at_new_location_never_ends](restore-at-new-location-never-ends.md) | `UnusableCacheTest` |
 | [restore_with_slow_clock](restore-with-slow-clock.md) | `RollbackGuardTest` |
 | [restore_with_truncated_objects](restore-with-truncated-objects.md) | `StoreInventoryTest` |
+| [resumed_import_misses_accepted_loss](import-misses-accepted-loss.md) | `DamagedStoreTest` |
 | [return_to_0_3_backup_never_confirmed](restore-without-marker-not-confirmed.md) | `RollbackGuardTest` |
+| [returned_indexer_stops_flushes](returned-indexer-stops-flushes.md) | `NodeRegistryTest`, `IndexerTest` |
 | [rolling_upgrade_cjk_phrases](rolling-upgrade-cjk-phrases.md) | `RpcNamespaceTest` |
 | [search_command_null_bound](search-command-null-bound.md) | `CommandOutcomeTest` |
 | [second_acceptance_ignores_choice](second-acceptance-ignores-choice.md) | `DamageRecordsTest` |
@@ -269,6 +279,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [stalled_requests_to_controller_not_relayed](stalled-requests-to-controller-not-relayed.md) | `ControllerClusterTest` |
 | [stop_not_announced_to_slow_calls](stop-not-announced-to-slow-calls.md) | `BrokerShutdownTest` |
 | [stopped_reader_deletes_last_copy](stopped-reader-deletes-last-copy.md) | `LostSegmentTest` |
+| [store_copy_of_over_an_hour](slow-store-copy.md) | `CatalogBackupWriterTest` |
 | [store_outage_blocks_other_roles](store-outage-blocks-other-roles.md) | `OperatorCommandsTest` |
 | [striped_permits_refuse_other_collection](striped-permits-refuse-other-collection.md) | `LargeRequestParserTest` |
 | [temporary_file_read_as_upload_id](temporary-file-read-as-upload-id.md) | `S3ObjectStoreTest` |
@@ -276,10 +287,12 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [truncated_open_file_returns_500](truncated-open-file-returns-500.md) | `DamagedMappingTest` |
 | [two_stalled_indexers_block_third](two-stalled-indexers-block-third.md) | `PlacementPlannerTest` |
 | [unlinked_file_never_scrubbed](unlinked-file-never-scrubbed.md) | `DamagedMappingTest` |
+| [unreadable_cached_file_not_replaced](unreadable-cached-file.md) | `UnreadableCopyTest` |
 | [unreadable_object_aborts_inventory](unreadable-object-aborts-inventory.md) | `StoreInventoryTest` |
 | [versioned_import_snapshot_expires](versioned-import-snapshot-expires.md) | `ImportOutageTest` |
 | [wait_healthy_ignores_low_log_disk](wait-healthy-ignores-low-log-disk.md) | `ClusterHealthTest` |
 | [waiting_filters_refuse_other_collections](waiting-filters-refuse-other-collections.md) | `StalledClientTest` |
+| [waiting_results_hold_permit](waiting-results-hold-permit.md) | `WaitingSearchPermitTest` |
 
 ## Fixed: others
 
@@ -393,10 +406,13 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | `Connection: close`; a 100 MB write | Fixed: [entry](connection-close-ignored.md). The large write gets `payload_too_large`. |
 | `/dev/full`, `finishImport` | Fixed: [entry](commands-exit-zero-on-failure.md) |
 | `_commit_lock` across `fork` | Not reproduced in 1,413 forks |
+| An import's lease on a low disk | Not run; by the code, `DiskSpaceGate` exempts an empty write as it does deletes |
 | `runBatch` | Fixed: [entry](java-batch-waits-for-large-response.md) |
 
 New leads, not followed up:
 
+- Seen once each: a cursor outlived its 20 s by 4.5 s across a restart of all controllers; timestamps ran 1.9 s ahead after a controller outage.
+- The change feed accepts a future `after_ts`, and returns it as `through_ts`.
 - A merge's native memory grows with its rows.
 - A member can report a term that it failed to store, and restart with a lower one. A peer's guard may then refuse the leader until an election.
 - A reader that named the bucket by another endpoint once exited as a stale copy while repairable objects were missing.
@@ -404,11 +420,8 @@ New leads, not followed up:
 - A damaged segment holds the log, so the controller's memory limit may eventually stop all writes.
 - In one of five runs, a broker that was cut off from the controller's leader served no write for 7 s after its relaying follower was paused. `LeaderRelay` retries failed routes.
 - The repair of an ordinary segment that spans an accepted loss may still end earlier snapshots without an acceptance (K56).
-- `import` may make a document of a rule between rows of a Markdown table without outer bars.
 - `purge` may succeed while a second reader with the same name holds the data.
 - An unreadable newest catalog backup may block an indexer's start.
-- A low disk may refuse an import's lease, and so an import of only deletes.
-- Seen once: a top-level `"deleted": null` hid `attributes.deleted` from `import`.
 - Clients that stall within a batch's first 256 bytes share one connection quota.
 - Seen once: `min_ts_not_reached` 8 s after the last fault. Refusals came up to 1.4 s late on saturated cores.
 - The simulated readers of `benchmarks/fan-out` throw `IndexOutOfBoundsException` before the first trial.

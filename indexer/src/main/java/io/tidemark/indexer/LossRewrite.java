@@ -12,6 +12,8 @@ import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.apache.lucene.util.IOFunction;
 
 /** Applies the accepted loss of an ordinary segment to it and to the older segments. Not thread-safe. */
 final class LossRewrite {
@@ -19,6 +21,7 @@ final class LossRewrite {
     private final ClusterView view;
     private final PartitionManifest manifest;
     private final DamagedSegment target;
+    private final IOFunction<SegmentInfo, Optional<RebuildPlanner.Step>> liveRowPlanner;
     private final LostKeys lostKeys;
     private final LossFilter.Builder filter;
     private final List<SegmentInfo> olderSegments;
@@ -27,11 +30,18 @@ final class LossRewrite {
     private final List<SegmentInfo> addedSegments = new ArrayList<>();
     private final List<MergeRecord> records = new ArrayList<>();
 
-    LossRewrite(RepairWorkspace workspace, ClusterView view, PartitionManifest manifest, DamagedSegment target) {
+    /** @param liveRowPlanner returns the sources of a damaged segment, if it has any */
+    LossRewrite(
+            RepairWorkspace workspace,
+            ClusterView view,
+            PartitionManifest manifest,
+            DamagedSegment target,
+            IOFunction<SegmentInfo, Optional<RebuildPlanner.Step>> liveRowPlanner) {
         this.workspace = workspace;
         this.view = view;
         this.manifest = manifest;
         this.target = target;
+        this.liveRowPlanner = liveRowPlanner;
         lostKeys = new LostKeys(workspace, view, target);
         filter = LossFilter.newBuilder()
                 .setLostSegment(target.info())
@@ -98,20 +108,37 @@ final class LossRewrite {
                 newerSegments.stream().filter(target::mayShareCollection).toList()) {
             boolean hasRowsFile = workspace.tryFetchFiles(segment, List.of());
             if (hasRowsFile) {
-                filter.addNewerSources(segment);
+                addNewerSource(segment);
+            } else if (tryAddAncestors(segment)) {
+                continue;
             }
             boolean mayBeReplayed = !hasRowsFile
                     || DamagedSegment.listSegments(manifest).stream()
                             .anyMatch(damaged -> damaged.info().equals(segment));
             if (mayBeReplayed && workspace.isInLog(segment)) {
-                filter.addNewerSources(RebuildPlanner.createLogRange(segment.getAfterTs(), segment.getThroughTs()));
+                addNewerSource(RebuildPlanner.createLogRange(segment.getAfterTs(), segment.getThroughTs()));
             }
         }
-        filter.addNewerSources(RebuildPlanner.createLogRange(
+        addNewerSource(RebuildPlanner.createLogRange(
                 manifest.getFlushedTs(), view.getLatestCut().getTs()));
-        for (SegmentInfo source : filter.getNewerSourcesList()) {
+    }
+
+    private void addNewerSource(SegmentInfo source) throws IOException {
+        filter.addNewerSources(source);
+        lostKeys.removeSupersededKeys(source, false);
+    }
+
+    /** The documents in the ancestors of {@code damaged} survive, because it is rebuilt from them after this loss. */
+    private boolean tryAddAncestors(SegmentInfo damaged) throws IOException {
+        RebuildPlanner.Step step = liveRowPlanner.apply(damaged).orElse(null);
+        if (step == null) {
+            return false;
+        }
+        filter.addAllNewerSources(step.ancestors);
+        for (SegmentInfo source : step.sources) {
             lostKeys.removeSupersededKeys(source, false);
         }
+        return true;
     }
 
     private void addFilteredCopy(SegmentInfo segment, List<IndexComponent<?>> components, boolean removesRows)

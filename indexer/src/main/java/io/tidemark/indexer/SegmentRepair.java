@@ -22,6 +22,7 @@ import io.tidemark.integrity.ControllerCalls;
 import io.tidemark.integrity.DamagedObjectException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -356,7 +357,12 @@ final class SegmentRepair {
         if (isBlocked) {
             return null;
         }
-        LossRewrite rewrite = new LossRewrite(workspace, view, manifest, target);
+        LossRewrite rewrite = new LossRewrite(
+                workspace,
+                view,
+                manifest,
+                target,
+                newer -> Optional.ofNullable(trySource(() -> replay.planner().planLiveRows(List.of(newer)))));
         if (step == null) {
             rewrite.discardSegment();
         } else {

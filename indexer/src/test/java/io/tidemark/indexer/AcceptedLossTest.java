@@ -794,6 +794,51 @@ class AcceptedLossTest extends RepairFixture {
         assertThat(readVersions()).as("live documents").isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheClientVersionOfADocumentInAMergeInputOfANewerDamagedSegment(boolean restoresCopy) throws Exception {
+        SegmentInfo upserts = flushSegment(
+                1000, createUpsert(1).setVersion(VERSION), createUpsert(2).setVersion(VERSION));
+        SegmentInfo input = flushSegment(0, createPatch(1));
+        truncateLog();
+        commitOperations(Stream.of(createPatch(2)));
+        flushLog();
+        assertThat(listSegments()).hasSize(2).doesNotContain(input);
+        SegmentInfo patches = listSegments().getLast();
+        wipeIndexer();
+        Files.delete(getObject(upserts, "text"));
+        Files.delete(getObject(patches, "rows"));
+        Map<Path, byte[]> copy = copyStore();
+        startIndexer();
+        acceptLoss(upserts);
+        acceptLoss(patches);
+        AWAIT.until(this::isStoreValid);
+        if (restoresCopy) {
+            repairRestoredCopy(copy);
+            assertThat(listLostSegments()).isEmpty();
+        }
+
+        commitOperations(Stream.of(1, 2).map(document -> createUpsert(document).setVersion(3)));
+        assertThat(readVersions()).isEqualTo(Map.of(1, VERSION, 2, 3));
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "accepted_loss_drops_surviving_versions",
+            message = "the versions of the surviving documents")
+    void keepsTheClientVersionsOfDocumentsThatSurviveALostRowsFile() throws Exception {
+        SegmentInfo lost = flushSegment(
+                1000, createUpsert(1).setVersion(VERSION), createUpsert(2).setVersion(VERSION));
+        flushSegment(0, createPatch(1), createUpsert(2));
+        loseObject(lost, "rows");
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+
+        assertThat(readVersions())
+                .as("the versions of the surviving documents")
+                .isEqualTo(Map.of(1, VERSION, 2, VERSION));
+    }
+
     private void acceptLossInOtherCollection() throws Exception {
         commitToOtherCollection();
         flushLog();

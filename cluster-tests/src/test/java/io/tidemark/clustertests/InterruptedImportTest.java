@@ -165,6 +165,10 @@ class InterruptedImportTest {
                 return;
             }
             HttpResponse<byte[]> response = sendRequest(request);
+            if (request.method().equals("HEAD")) {
+                exchange.sendResponseHeaders(response.statusCode(), -1);
+                return;
+            }
             exchange.sendResponseHeaders(response.statusCode(), 0);
             exchange.getResponseBody().write(response.body());
         }

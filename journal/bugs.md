@@ -11,6 +11,8 @@ and D numbers are disagreements between documents.
 | A return to a backup with a slow wall clock, if no node has evidence; no fix is possible | `ClockFailoverTest` | [entry](restore-with-slow-clock.md) |
 | K10, the rest: foreign log disks of 0.3.0 that match by coincidence; no fix is possible | `ShardProvenanceTest` | [entry](k10-foreign-log-disks-confirm-each-other.md) |
 | `import_older_delete_wins`, the rest: rows that an earlier release imported; no fix is possible | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
+| `accepted_loss_drops_surviving_versions`, if the `rows` file with the version is lost; no fix was attempted | `AcceptedLossTest` | [entry](accepted-loss-drops-surviving-versions.md) |
+| `restore_across_upgrade_loses_history`, the rest: history that 0.4.0 wrote after a loss in the same collection; no fix was attempted | `AcceptedLossTest` | [entry](restore-across-upgrade-loses-history.md) |
 | K13, the rest: bytes that change back within one search without a write to the file | `OpenFileDamageTest` | [entry](k13-open-file-damage.md) |
 | K8, below half of the minimum free space | `LocalObjectStoreTest` | [entry](k8-linked-cache-copy.md) |
 | K35: a lost segment delays erasure | `DamageRecordsTest` | [entry](k35-lost-segment-delays-erasure.md) |
@@ -32,14 +34,6 @@ and D numbers are disagreements between documents.
 | `import_range_row_blocks_resume`, the rest: a pipe | `RangeCellCheckTest` | [entry](import-r-range.md) |
 | K49, the rest: large writes on slow cores; intermittent, and no fix was attempted | `LimitsTest` | [entry](k49-concurrent-large-writes.md) |
 | K39's scenario, R3, K40, K69: refusals and latency near capacity | `AvailabilityTest` | [entry](scenario-runs-of-0.5.0.md) |
-| `lost_legacy_segment_refuses_later_collections` | `LostSegmentTest` | [entry](lost-legacy-segment-refuses-later-collections.md) |
-
-## Open, without a test
-
-| Bug | State |
-|---|---|
-| `restore_across_upgrade_loses_history`, with a copy from before both the upgrade and a loss | [Entry](restore-across-upgrade-loses-history.md) |
-| `compacted_log_blocks_repair`, for `rows` and `text` files | [Entry](compacted-log-blocks-repair.md) |
 
 ## Not reproduced
 
@@ -225,6 +219,8 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [large_write_answered_after_timeout](large-write-answered-after-timeout.md) | `WriteTimeoutTest` |
 | [leader_crash_during_removal_stops_group](leader-crash-during-removal-stops-group.md) | `MembershipChangeTest` |
 | [log_metadata_exhausts_controllers](log-metadata-exhausts-controllers.md) | `ControllerMemberTest`, `ControllerMemoryTest` |
+| [long_copy_after_repair_loses_documents](slow-store-copy.md) | `CatalogBackupHoldTest` |
+| [lost_legacy_segment_refuses_later_collections](lost-legacy-segment-refuses-later-collections.md) | `LostSegmentTest` |
 | [lost_legacy_segment_stops_all_flushes](lost-legacy-segment-stops-all-flushes.md) | `AcceptedLossTest` |
 | [lost_member_counts_in_four](lost-member-counts-in-four.md) | `MembershipChangeTest` |
 | [lost_member_elects_stale_leader](lost-member-elects-stale-leader.md) | `MembershipChangeTest` |
@@ -277,6 +273,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [stale_copy_at_another_endpoint](stale-copy-at-another-endpoint.md) | `StoreOwnershipTest` |
 | [stalled_deletes_stop_catalog_backups](stalled-deletes-stop-catalog-backups.md) | `GarbageCollectorTest` |
 | [stalled_requests_to_controller_not_relayed](stalled-requests-to-controller-not-relayed.md) | `ControllerClusterTest` |
+| [starting_indexer_keeps_name](starting-indexer-keeps-name.md) | `NodeRegistryTest` |
 | [stop_not_announced_to_slow_calls](stop-not-announced-to-slow-calls.md) | `BrokerShutdownTest` |
 | [stopped_reader_deletes_last_copy](stopped-reader-deletes-last-copy.md) | `LostSegmentTest` |
 | [store_copy_of_over_an_hour](slow-store-copy.md) | `CatalogBackupWriterTest` |
@@ -300,6 +297,8 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 |---|---|
 | K6: `recover` now fails if it restored a part of a request | [entry](recover-after-repair-omits-documents.md) |
 | K10 | [entry](k10-foreign-log-disks-confirm-each-other.md) |
+| The repair of an ordinary segment that spans a loss ended snapshots | [entry](k56-repair-ends-pinned-snapshot.md) |
+| An acceptance removed the versions of documents in a newer damaged segment's merge inputs | [entry](accepted-loss-drops-surviving-versions.md) |
 | K12 | [entry](raft-configuration-checksum.md) |
 | K15 | [entry](k15-feed-omits-accepted-loss.md) |
 | K17: excerpts and quoted single characters | [entry](cjk-phrase-punctuation.md) |
@@ -419,7 +418,8 @@ New leads, not followed up:
 - The controllers' list of retired objects grows while the store refuses deletes.
 - A damaged segment holds the log, so the controller's memory limit may eventually stop all writes.
 - In one of five runs, a broker that was cut off from the controller's leader served no write for 7 s after its relaying follower was paused. `LeaderRelay` retries failed routes.
-- The repair of an ordinary segment that spans an accepted loss may still end earlier snapshots without an acceptance (K56).
+- After a restore, a segment with patches from before an accepted loss in their collection is listed as lost, even if the loss changed nothing that precedes them.
+- After the loss of a compacted range, a pin may hold an older range in the log beyond the loss's merge records. A repair from that range would undo the loss there.
 - `purge` may succeed while a second reader with the same name holds the data.
 - An unreadable newest catalog backup may block an indexer's start.
 - Clients that stall within a batch's first 256 bytes share one connection quota.

@@ -65,6 +65,12 @@ that outlasts the hold is refused, not served. After it, all 47,260 documents ha
 **Cost**, calculated. The store holds each erasure's replaced segments for the whole hold: up to 3 copies of the rewritten partitions with `log_retention=25h`, and about 70 with `23h`
 and the default delay, under which an erasure starts every 20 minutes. A purge takes 18 minutes longer with the default `snapshot_retention`.
 
+## A long copy that begins soon after a restore
+
+The independent tester of this fix restored an old copy, began a copy of 80 minutes three minutes later, and lost a segment with it (`long_copy_after_repair_loses_documents`).
+The interval's held backup was the restored one, which the log did not reach. An interval whose backup precedes it by over a minute now holds the backup of each of its minutes,
+which costs up to 14 more sets of segments. `CatalogBackupHoldTest` fails without that. A repair that continues into the next interval was not tried.
+
 ## Open: a copy that outlasts an erasure
 
 Text deleted at time T must be readable until T plus `snapshot_retention`, in an object that also has live rows. A copy that lists that object then may read it

@@ -61,6 +61,12 @@ final class CatalogBackupHold {
                 startTs -= intervalMicros) {
             String key = Objects.requireNonNullElse(keys.floor(CatalogBackups.formatKey(startTs)), keys.first());
             heldKeys.add(key);
+            if (intervalMicros > INTERVAL_MICROS
+                    && key.compareTo(CatalogBackups.formatKey(Math.max(0, startTs - INTERVAL_MICROS))) < 0) {
+                // The log may not reach back to such an old backup, as after a restore, so each minute is held.
+                long endTs = Math.min(ts, startTs + intervalMicros - 1);
+                addIntervalKeys(keys, endTs, INTERVAL_MICROS, endTs - startTs, heldKeys);
+            }
             if (key.equals(keys.first())) {
                 return;
             }

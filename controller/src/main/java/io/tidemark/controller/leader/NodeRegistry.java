@@ -129,7 +129,7 @@ final class NodeRegistry {
 
     /**
      * An indexer's name stays bound to its address, so that the placement selects one of two processes with that name. The
-     * other gets the name when the first is silent or stalled, or when it has evidence of lost writes, which must not be ignored.
+     * other gets the name when the first is silent, starting or stalled, or when it has evidence of lost writes.
      */
     private boolean isFromDuplicate(NodeReport report) {
         NodeRecord owner = nodes.get(report.getNode().getName());
@@ -142,8 +142,12 @@ final class NodeRegistry {
         if (report.getKnowsLostWrites() != owner.report.getKnowsLostWrites()) {
             return owner.report.getKnowsLostWrites();
         }
-        return owner.report.getIndexerState() != IndexerState.INDEXER_STALLED
-                || report.getIndexerState() != IndexerState.INDEXER_READY;
+        IndexerState state = report.getIndexerState();
+        return switch (owner.report.getIndexerState()) {
+            case INDEXER_STARTING -> state != IndexerState.INDEXER_READY && state != IndexerState.INDEXER_DEGRADED;
+            case INDEXER_STALLED -> state != IndexerState.INDEXER_READY;
+            default -> true;
+        };
     }
 
     /** Returns the live nodes that have {@code role}, by name. */

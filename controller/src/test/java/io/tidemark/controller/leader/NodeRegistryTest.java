@@ -34,7 +34,9 @@ class NodeRegistryTest {
         NodeReport second = createReport("second:7000", IndexerState.INDEXER_STARTING);
         assertOwner(registry, first, first, second);
         nowMicros.set(NodeRegistry.ALIVE_TIMEOUT_MICROS + 1);
-        assertOwner(registry, second, second, first);
+        assertOwner(registry, second, second);
+        NodeReport started = createReport("second:7000", IndexerState.INDEXER_READY);
+        assertOwner(registry, started, started, first);
     }
 
     @Test
@@ -42,6 +44,15 @@ class NodeRegistryTest {
         NodeReport stalled = createReport("first:7000", IndexerState.INDEXER_STALLED);
         NodeReport ready = createReport("second:7000", IndexerState.INDEXER_READY);
         assertOwner(new NodeRegistry(Duration.ofSeconds(10), () -> 0), ready, stalled, ready, stalled);
+    }
+
+    @Test
+    void aWorkingProcessTakesTheNameOfAStartingIndexer() {
+        NodeReport starting = createReport("first:7000", IndexerState.INDEXER_STARTING);
+        NodeReport ready = createReport("second:7000", IndexerState.INDEXER_READY);
+        NodeReport degraded = createReport("second:7000", IndexerState.INDEXER_DEGRADED);
+        assertOwner(new NodeRegistry(Duration.ofSeconds(10), () -> 0), ready, starting, ready, starting);
+        assertOwner(new NodeRegistry(Duration.ofSeconds(10), () -> 0), degraded, starting, degraded, starting);
     }
 
     @Test

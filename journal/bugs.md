@@ -7,7 +7,7 @@ and D numbers are disagreements between documents.
 
 | Bug | Test | Journal |
 |---|---|---|
-| A copy of the store that outlasts an erasure under a tight `max_erasure_delay`; it conflicts with P9 | `CatalogBackupWriterTest` | [entry](slow-store-copy.md) |
+| `store_copy_outlasts_erasure_delay`, under a tight `max_erasure_delay`; it conflicts with P9 | `CatalogBackupWriterTest` | [entry](slow-store-copy.md) |
 | A return to a backup with a slow wall clock, if no node has evidence; no fix is possible | `ClockFailoverTest` | [entry](restore-with-slow-clock.md) |
 | K10, the rest: foreign log disks of 0.3.0 that match by coincidence; no fix is possible | `ShardProvenanceTest` | [entry](k10-foreign-log-disks-confirm-each-other.md) |
 | `import_older_delete_wins`, the rest: rows that an earlier release imported; no fix is possible | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
@@ -26,13 +26,13 @@ and D numbers are disagreements between documents.
 | `purge_fills_disk_and_stops_writes`, the rest: a partition that is larger than the space above the minimum | `RewriteAdmissionTest` | [entry](purge-fills-disk.md) |
 | A log node's heap grows without cuts | `ShardStateTest` | [entry](shard-reports-grow-without-cuts.md) |
 | Queries with permits bypass a merger's quota | `MergerBacklogTest` | [entry](received-results-exhaust-broker.md) |
-| A mixed batch waits with its first collection's uploads | `BatchUploadTest` | [entry](batch-uploads-share-one-quota.md) |
+| A mixed batch counts as its first collection's upload; also [`mixed_batch_uploads_refuse_scan`](mixed-batch-uploads-refuse-scan.md) | `BatchUploadTest` | [entry](batch-uploads-share-one-quota.md) |
 | K51: an import delays other searches | `SearchBesideImportTest` | [entry](k51-import-delays-searches.md) |
 | K50, the rest: very large responses in a heap below 1 GiB | `MemoryBudgetTest` | [entry](k50-shared-response-memory.md) |
 | K66, K67; the cause is shown in simulation only, and two fixes failed | `ReadQueueTest` | [entry](k66-shedding-sustains-itself.md) |
 | K41: refusals after an outage; shown in simulation | `ReadQueueTest` | [entry](k41-refusals-after-an-outage.md) |
 | `import_range_row_blocks_resume`, the rest: a pipe | `RangeCellCheckTest` | [entry](import-r-range.md) |
-| K49, the rest: large writes on slow cores; intermittent, and no fix was attempted | `LimitsTest` | [entry](k49-concurrent-large-writes.md) |
+| K49, the rest: `large_writes_refused_on_slow_cores`; intermittent, and no fix was attempted | `LimitsTest` | [entry](k49-concurrent-large-writes.md) |
 | K39's scenario, R3, K40, K69: refusals and latency near capacity | `AvailabilityTest` | [entry](scenario-runs-of-0.5.0.md) |
 
 ## Not reproduced

@@ -33,6 +33,7 @@ and D numbers are disagreements between documents.
 | K41: refusals after an outage; shown in simulation | `ReadQueueTest` | [entry](k41-refusals-after-an-outage.md) |
 | `import_range_row_blocks_resume`, the rest: a pipe | `RangeCellCheckTest` | [entry](import-r-range.md) |
 | K49, the rest: `large_writes_refused_on_slow_cores`; intermittent, and no fix was attempted | `LimitsTest` | [entry](k49-concurrent-large-writes.md) |
+| `unreadable_copy_of_lost_object`; no fix was attempted | `UnreadableCopyTest` | [entry](unreadable-cached-file.md) |
 | K39's scenario, R3, K40, K69: refusals and latency near capacity | `AvailabilityTest` | [entry](scenario-runs-of-0.5.0.md) |
 
 ## Not reproduced

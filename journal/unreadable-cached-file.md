@@ -7,3 +7,9 @@
   It keeps the copy of a damaged object, because the error may be temporary and the copy the last one.
 - **Test.** `UnreadableCopyTest` covers the indexer, and two of its cases fail without the fix. Only the tester's script covers the reader.
 - **Cost.** The object is read twice.
+
+## Open: the unreadable copy of a lost object
+
+The independent tester of this fix lost an object whose only copy had a read error (`unreadable_copy_of_lost_object`). The node keeps that copy and counts as its repairer,
+so `accept-loss` refuses, and the reader serves no collection of the partition. Deleting the file that the node's warning names should end this; that was not run.
+No fix was attempted. `UnreadableCopyTest.nodeWithAnUnreadableCopyStopsOfferingARepair` is expected to fail.

@@ -5,16 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.proto.BeginAttempt;
+import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.integrity.CacheUploader;
 import io.tidemark.integrity.VerifiedStore;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +31,8 @@ class UnreadableCopyTest {
     @TempDir
     Path directory;
 
+    private final StateMachineController controller = new StateMachineController(1);
+    private VerifiedStore store;
     private SegmentCache cache;
     private SegmentInfo segment;
     private Path copyPath;
@@ -32,10 +40,8 @@ class UnreadableCopyTest {
 
     @BeforeEach
     void createUnreadableCopy() throws IOException {
-        var controller = new StateMachineController(1);
-        cache = new SegmentCache(
-                directory.resolve("cache"),
-                new VerifiedStore(new FakeCluster(directory, controller).store, controller));
+        store = new VerifiedStore(new FakeCluster(directory, controller).store, controller);
+        cache = new SegmentCache(directory.resolve("cache"), store);
         copyPath = Files.createDirectories(cache.getDirectory(0).resolve("a1-p0-0.rows"));
         ByteBuffer content = ByteBuffer.allocate((int) Files.size(copyPath));
         assumeTrue(content.capacity() >= 80, "an empty directory is smaller than a segment file's header and footer");
@@ -78,5 +84,38 @@ class UnreadableCopyTest {
         Files.delete(objectPath);
         assertThatIOException().isThrownBy(this::readSegment);
         assertThat(copyPath).exists();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "unreadable_copy_of_lost_object", message = "the repairable segments")
+    void nodeWithAnUnreadableCopyStopsOfferingARepair() throws IOException {
+        controller
+                .submitCommand(Command.newBuilder()
+                        .setBeginAttempt(BeginAttempt.getDefaultInstance())
+                        .build())
+                .join();
+        Command.Builder flush = Command.newBuilder();
+        flush.getEditManifestsBuilder()
+                .addEditsBuilder()
+                .setAttemptId(1)
+                .setFlushedTs(1)
+                .addAddedSegments(segment.toBuilder().setThroughTs(1));
+        controller.submitCommand(flush.build()).join();
+        Files.delete(objectPath);
+        assertThatIOException().isThrownBy(this::readSegment);
+
+        try (var uploader = new CacheUploader(store, controller, directory.resolve("cache"), () -> IntStream.of(0))) {
+            uploader.start();
+            FakeCluster.AWAIT.until(() -> !listRepairableSegments().isEmpty());
+            FakeCluster.AWAIT
+                    .atMost(Duration.ofSeconds(3))
+                    .untilAsserted(() -> assertThat(listRepairableSegments())
+                            .as("the repairable segments")
+                            .isEmpty());
+        }
+    }
+
+    private List<String> listRepairableSegments() {
+        return controller.getStatus().join().getNodes(0).getReport().getRepairableSegmentsList();
     }
 }

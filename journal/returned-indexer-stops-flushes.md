@@ -17,6 +17,7 @@ It was at most 2.4 s, from 10 or 15 s after each of these: the successor's end, 
 **Cost.** By the code, an indexer that restarts at a new address waits until the first heartbeat that is 2 s after its predecessor's last.
 
 **Not covered.** The status does not list the idle process, and a purge does not wait for it. Two processes that also advertise the same host name and port
-are still one node to the controller.
+are still one node to the controller, and abort each other's flushes.
+`IndexerTest.processesWithOneNameAndAddressDoNotAbortEachOthersFlushes` shows that with two indexers and a fake controller, and is expected to fail.
 
 **Tests.** `NodeRegistryTest`, `IndexerTest.onlyTheProcessAtTheAssignedAddressUsesAName`.

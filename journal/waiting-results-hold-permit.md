@@ -14,3 +14,4 @@
 - **Cost.** A query that needs a permit starts again after its slowest reader, not after its fastest. That delay was not measured.
 - **What remains.** A reader that stalls between its first answer and the repetition still keeps that one read, and its permit, waiting until a replica answers or the
   read's deadline passes. Below 1 GiB that is [the only permit](k50-shared-response-memory.md).
+  `WaitingSearchPermitTest.readerThatStallsBeforeTheRepeatedQueryOccupiesNoPermit` stalls one such read for each permit, and is expected to fail on another collection's search.

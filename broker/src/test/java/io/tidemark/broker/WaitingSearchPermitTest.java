@@ -6,9 +6,12 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.merge.ResultMerger;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -63,6 +66,47 @@ class WaitingSearchPermitTest extends BrokerFixture {
 
         assertThat(response.status()).isNotEqualTo(200);
         assertThat(vectorReaders.getFirst().requests).noneMatch(WaitingSearchPermitTest::hasPermit);
+    }
+
+    /** Each stalled search has its own collection, because one collection cannot acquire all of several permits. */
+    @Test
+    @ExpectedFailure(bug = "waiting_results_hold_permit", message = "the search of another collection")
+    void readerThatStallsBeforeTheRepeatedQueryOccupiesNoPermit() throws IOException, InterruptedException {
+        replaceReaders(List.of(ALL_PARTITIONS));
+        long commitTs = loadDocuments(100, 1);
+        keywordReaders.getFirst().interceptor = WaitingSearchPermitTest::requirePermit;
+        var _ = sendSearch(Map.of("mode", "keyword", "min_ts", commitTs)).requireSuccess();
+        Set<Long> stalledCollectionIds = ConcurrentHashMap.newKeySet();
+        vectorReaders.getFirst().interceptor = (query, response) -> {
+            if (!hasPermit(query)) {
+                return requirePermit(query, response);
+            }
+            stalledCollectionIds.add(query.scope().collectionId());
+            return null;
+        };
+
+        Map<String, ?> vectorSearch = Map.of("mode", "vector", "query", "w0", "timeout_ms", 30_000);
+        ExecutorService searches = Executors.newVirtualThreadPerTaskExecutor();
+        try {
+            for (int index = 0; index < PERMIT_COUNT; index++) {
+                String name = "stalled-" + index;
+                long collectionId =
+                        controller.createCollection(name, PARTITION_COUNT).getId();
+                var _ = searches.submit(() -> sendRequest("POST", "/v1/collections/" + name + "/search", vectorSearch));
+                AWAIT.until(() -> stalledCollectionIds.contains(collectionId));
+            }
+
+            Response response = sendSearch(Map.of("mode", "keyword", "min_ts", commitTs, "timeout_ms", 2_000));
+            assertThat(response.status())
+                    .as("the search of another collection: %s", response.raw().body())
+                    .isEqualTo(200);
+        } finally {
+            // Broker.close waits for the stalled searches, which the restarted reader answers.
+            vectorReaders.getFirst().interceptor = WaitingSearchPermitTest::requirePermit;
+            vectorReaders.getFirst().stopServer();
+            vectorReaders.getFirst().restartServer();
+            searches.close();
+        }
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.node.NodeConfig;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.FakeController;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,6 +87,42 @@ class IndexerTest {
             assertThat(cluster.controller.commands)
                     .filteredOn(Command::hasBeginAttempt)
                     .hasSize(1);
+        }
+    }
+
+    /** Each process may begin one attempt. A third attempt follows a rejected flush, and aborts the other process's attempt. */
+    @Test
+    @ExpectedFailure(bug = "returned_indexer_stops_flushes", message = "the attempts of two processes")
+    void processesWithOneNameAndAddressDoNotAbortEachOthersFlushes() throws Exception {
+        NodeConfig first = cluster.createConfig("indexer", Role.INDEXER);
+        NodeConfig second = new NodeConfig(
+                first.name(),
+                first.roles(),
+                first.zone(),
+                first.host(),
+                first.rpcPort(),
+                first.httpPort(),
+                directory.resolve("second"),
+                first.controllers(),
+                first.objectStore(),
+                first.partitionCount(),
+                first.settings());
+        cluster.controller.assignments = List.of(Assignment.newBuilder()
+                .setNode(first.toNodeInfo())
+                .setRole(Role.INDEXER.getWireName())
+                .addAllPartitions(cluster.listPartitions())
+                .build());
+        for (NodeConfig config : List.of(first, second)) {
+            indexers.add(new Indexer(config, cluster.controller, cluster.log, cluster.store, LARGE_BUFFER_BYTES)
+                    .startThreads());
+        }
+
+        for (int round = 0; round < 100; round++) {
+            writeRounds(1);
+            assertThat(cluster.controller.commands)
+                    .filteredOn(Command::hasBeginAttempt)
+                    .as("the attempts of two processes after round %d", round)
+                    .hasSizeLessThanOrEqualTo(2);
         }
     }
 

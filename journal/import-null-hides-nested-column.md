@@ -5,6 +5,7 @@ A null text or vector column had the same effect.
 
 **Cause.** `ColumnMapping.takeOptionalField` searched `attributes` only for a missing field, although null means absent.
 
-**Fix.** It does so for a null too.
+**Fix.** Such a deleted column is an error. The first fix searched `attributes` for every null, which
+[took unrelated attributes](import-null-takes-attribute.md), so a null text or vector column still wins.
 
-**Test.** `InputFormatsTest.readsANestedColumnWhoseTopLevelFieldIsNull`.
+**Test.** `InputFormatsTest.refusesANullDeletedColumnBesideANestedValue`.

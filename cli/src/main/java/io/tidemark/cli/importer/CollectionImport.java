@@ -106,11 +106,13 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
                             .withLimit(1)
                             .withMinTs(minTs)
                             .withTimeoutMs(Limits.MAX_TIMEOUT_MS));
-            return true;
         } catch (TidemarkClientException failure) {
             messages.accept("error: the documents are durable, but not searchable yet: " + failure.getMessage());
             return false;
         }
+        // The reads above retry while a partition is unavailable, so an accepted loss may be why they succeeded.
+        writer.checkAllCommitsRetained();
+        return true;
     }
 
     /** Writes name only the collection, so those after a drop and a new creation succeed. */

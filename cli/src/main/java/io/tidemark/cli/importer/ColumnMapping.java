@@ -74,8 +74,7 @@ public record ColumnMapping(
                     ? null
                     : takeRequiredField(row, feedColumns.versionColumn(), "--version-column", unusedFields);
             Long version = versionField == null ? null : Long.valueOf(feedColumns.parseVersion(versionField));
-            boolean isDelete =
-                    feedColumns.parseDeleted(takeOptionalField(row, feedColumns.deletedColumn(), unusedFields));
+            boolean isDelete = feedColumns.parseDeleted(takeDeletedField(row, unusedFields));
             Document document =
                     isDelete ? new Document(id.asString(), "") : mapContent(id.asString(), row, unusedFields);
             DocumentCheck.checkDocument(document);
@@ -128,14 +127,33 @@ public record ColumnMapping(
         return value;
     }
 
-    /** Also looks among the members of {@code attributes}. Returns a null node for a missing field. */
+    private JsonNode takeDeletedField(Row row, Map<String, JsonNode> unusedFields) {
+        String column = feedColumns.deletedColumn();
+        JsonNode value = takeOptionalField(row, column, unusedFields);
+        if (column != null && value.isNull() && hasNonNullMember(row, column)) {
+            throw new IllegalArgumentException(
+                    "'" + column
+                            + "' is null but has a value in 'attributes', so the row may be a delete; remove one of the two fields");
+        }
+        return value;
+    }
+
+    private static boolean hasNonNullMember(Row row, String column) {
+        return row.fields().entrySet().stream()
+                .filter(field -> isAttributeObject(field.getKey(), field.getValue()))
+                .flatMap(field -> field.getValue().properties().stream())
+                .anyMatch(member -> member.getKey().equalsIgnoreCase(column)
+                        && !member.getValue().isNull());
+    }
+
+    /** Searches {@code attributes} if there is no top-level field, not even a null. Returns a null node for a missing field. */
     private JsonNode takeOptionalField(Row row, @Nullable String column, Map<String, JsonNode> unusedFields) {
         if (column == null) {
             return NullNode.getInstance();
         }
         JsonNode value = takeField(row.fields(), column, unusedFields);
         for (Map.Entry<String, JsonNode> field : unusedFields.entrySet()) {
-            if ((value == null || value.isNull()) && isAttributeObject(field.getKey(), field.getValue())) {
+            if (value == null && isAttributeObject(field.getKey(), field.getValue())) {
                 Map<String, JsonNode> members = new LinkedHashMap<>();
                 field.getValue().forEachEntry(members::put);
                 value = takeField(new LinkedHashMap<>(members), column, members);

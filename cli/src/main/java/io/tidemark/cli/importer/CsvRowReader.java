@@ -47,6 +47,7 @@ final class CsvRowReader {
     private long latestHeaderLineNumber;
 
     private boolean previousIdHasDigit;
+    private boolean isPreviousRecordBlank;
 
     private CsvRowReader(String fileName, CsvHeader header, Consumer<Row> sink) {
         this.fileName = fileName;
@@ -172,7 +173,9 @@ final class CsvRowReader {
                 && PSQL_DECORATION.matcher(cells.getFirst()).matches();
         boolean followsHeader = lineNumber == latestHeaderLineNumber + 1;
         isPsqlAligned |= isPsqlDecoration && followsHeader;
-        if (cells.stream().allMatch(String::isBlank)) {
+        boolean mayBeHeaderRule = followsHeader && (!isPreviousRecordBlank || hasThreeDashes(cells));
+        isPreviousRecordBlank = cells.stream().allMatch(String::isBlank);
+        if (isPreviousRecordBlank) {
             if (followsHeader) {
                 latestHeaderLineNumber = lineNumber;
             }
@@ -181,7 +184,7 @@ final class CsvRowReader {
         if (isPsqlDecoration) {
             return;
         }
-        if ((followsHeader || mayBeMarkdownRule(cells)) && isHeaderRule(cells)) {
+        if ((mayBeHeaderRule || mayBeMarkdownRule(cells)) && isHeaderRule(cells)) {
             hasHeaderRule |= followsHeader;
             return;
         }
@@ -228,11 +231,15 @@ final class CsvRowReader {
                 .allMatch(RULE_CELL.asMatchPredicate());
     }
 
-    /** Cells of one or two dashes may be placeholders in a data row. */
     private boolean mayBeMarkdownRule(List<String> cells) {
         return (header.names.getFirst().isEmpty() || hasHeaderRule)
                 && header.format.getDelimiterString().equals("|")
-                && cells.stream().anyMatch(cell -> cell.contains("---"));
+                && hasThreeDashes(cells);
+    }
+
+    /** Cells of one or two dashes may be placeholders in a data row. */
+    private static boolean hasThreeDashes(List<String> cells) {
+        return cells.stream().anyMatch(cell -> cell.contains("---"));
     }
 
     private boolean isTotalsRow(List<String> cells) {

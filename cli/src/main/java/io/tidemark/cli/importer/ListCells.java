@@ -17,7 +17,8 @@ import tools.jackson.databind.json.JsonMapper;
 final class ListCells {
     static final String DESCRIPTION = "a list of strings, such as a, b or [\"a\", \"b\"] or {a,b}";
 
-    private static final Pattern JSON_ELEMENT = compileElement("\"(?:[^\"\\\\]++|\\\\.)*+\"|'(?:[^'\\\\]++|\\\\.)*+'");
+    private static final String STRING_REGEX = "\"(?:[^\"\\\\]++|\\\\.)*+\"|'(?:[^'\\\\]++|\\\\.)*+'";
+    private static final Pattern JSON_ELEMENT = compileElement(STRING_REGEX);
     private static final Pattern POSTGRES_ELEMENT = compileElement("\"(?:[^\"\\\\]++|\\\\.)*+\"");
     private static final Pattern PLAIN_ELEMENT = compileElement("\"[^\"]*+\"");
     private static final Pattern POSTGRES_ESCAPE = Pattern.compile("\\\\(.)");
@@ -27,7 +28,8 @@ final class ListCells {
     /** Python means the word, and PostgreSQL the word with its quotes. */
     private static final Pattern AMBIGUOUS_SET = Pattern.compile("\\{'[^',]*+'}");
 
-    private static final Pattern NUMBER_TUPLE = Pattern.compile("\\(-?[0-9.]++,(?: [^()]*+)?\\)");
+    /** A quote after a letter or a digit is an apostrophe or a unit. */
+    private static final Pattern STRING_LITERAL = Pattern.compile("(?<![\\p{L}\\p{N}])(?:" + STRING_REGEX + ")");
 
     /** A dictionary, or a call such as {@code array([...])}. Splitting these at commas gives wrong elements. */
     private static final Pattern UNSUPPORTED_PYTHON_START =
@@ -83,13 +85,30 @@ final class ListCells {
         if ((text.startsWith("[")
                         && text.endsWith("]")
                         && !BRACKETED_ELEMENT_START.matcher(text).lookingAt())
-                || NUMBER_TUPLE.matcher(text).matches()
+                || isTuple(text)
                 || (startsQuotedList && text.startsWith("(") && text.endsWith(")"))) {
             return parseElements(stripDelimiters(text), JSON_ELEMENT, ListCells::parseJsonString, IS_NUMBER);
         }
         return startsQuotedList
                 ? Optional.empty()
                 : parseElements(text, PLAIN_ELEMENT, ListCells::stripDelimiters, _ -> true);
+    }
+
+    /** Returns whether {@code text} has a comma, and starts with a parenthesis that closes only at its end. */
+    private static boolean isTuple(String text) {
+        if (!text.startsWith("(") || !text.endsWith(")") || !text.contains(",")) {
+            return false;
+        }
+        String unquoted = STRING_LITERAL.matcher(text).replaceAll("");
+        int depth = 1;
+        for (int index = 1; index < unquoted.length() - 1 && depth > 0; index++) {
+            if (unquoted.charAt(index) == '(') {
+                depth++;
+            } else if (unquoted.charAt(index) == ')') {
+                depth--;
+            }
+        }
+        return depth == 1;
     }
 
     static boolean isRVector(String strippedCell) {

@@ -94,23 +94,23 @@ public interface StoredCollection {
 
         @Override
         public void scanDeletes(Consumer<VersionedDelete> sink) {
-            scanPages().forEach(page -> page.deletes().forEach(sink));
+            try (Stream<ScanResponse> pages = scanPages()) {
+                pages.forEach(page -> page.deletes().forEach(sink));
+            }
         }
 
         @Override
         public Stream<Long> scanVersions() {
+            return scanPages().flatMap(page -> listVersions(page.documents(), page.deletes()));
+        }
+
+        /** Pins the latest snapshot until the stream is closed. */
+        private Stream<ScanResponse> scanPages() {
             // The scan can outlast snapshot_retention. It fails if its snapshot expires, so pin warnings are dropped.
             RenewedPin pin = new RenewedPin(client, null, PIN_TTL, _ -> {});
             ScanRequest request =
                     ScanRequest.DEFAULT.withSnapshotTs(pin.getSnapshotTs()).withTimeoutMs(Limits.MAX_TIMEOUT_MS);
-            return Streams.stream(client.scanPages(name, request))
-                    .flatMap(page -> listVersions(page.documents(), page.deletes()))
-                    .onClose(pin::close);
-        }
-
-        private Iterable<ScanResponse> scanPages() {
-            return client.scanPages(
-                    name, ScanRequest.DEFAULT.withMinTs(getLatestTs()).withTimeoutMs(Limits.MAX_TIMEOUT_MS));
+            return Streams.stream(client.scanPages(name, request)).onClose(pin::close);
         }
     }
 }

@@ -17,6 +17,11 @@ final class FakeCollection implements StoredCollection {
     private long lastCommitTs;
     private long resumedTs;
     private boolean isNextReadExpired;
+    private int versionScanCount;
+
+    synchronized int getVersionScanCount() {
+        return versionScanCount;
+    }
 
     synchronized void restoreEmptyBackup() {
         reference = new WriteResolver();
@@ -73,6 +78,7 @@ final class FakeCollection implements StoredCollection {
 
     @Override
     public synchronized Stream<Long> scanVersions() {
+        versionScanCount++;
         return StoredCollection.listVersions(reference.listDocuments(), reference.listVersionedDeletes());
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.cli.importer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.proto.Epoch;
 import io.tidemark.api.proto.EpochHistory;
+import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.Document;
 import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
@@ -15,6 +17,8 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -115,10 +119,67 @@ class ImportOutageTest {
             }
         });
         broker.start();
-        try (TidemarkClient client = new TidemarkClient(
-                List.of(URI.create("http://localhost:" + broker.getAddress().getPort())))) {
+        try (TidemarkClient client = createClient(broker)) {
             assertThat(new StoredCollection.Remote(client, "c").mayHaveLostCommit(1))
                     .isFalse();
+        } finally {
+            broker.stop(0);
+        }
+    }
+
+    /** The one response body is valid as a collection, a search result, a pin and the last page of a scan. */
+    private static HttpServer startBroker(Consumer<String> requestListener) throws IOException {
+        byte[] body = """
+                {"snapshot_ts": 1, "pin_id": "p", "hits": [], "documents": [], "deletes": []}
+                """.getBytes(UTF_8);
+        HttpServer broker = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        broker.createContext("/", exchange -> {
+            try (exchange) {
+                requestListener.accept(exchange.getRequestMethod() + " "
+                        + exchange.getRequestURI().getPath());
+                exchange.getResponseHeaders().set("Content-Type", "application/json");
+                exchange.sendResponseHeaders(200, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        });
+        broker.start();
+        return broker;
+    }
+
+    private static TidemarkClient createClient(HttpServer broker) {
+        return new TidemarkClient(
+                List.of(URI.create("http://localhost:" + broker.getAddress().getPort())));
+    }
+
+    @Test
+    void lossDuringTheFinalSearchFailsTheImport() throws IOException {
+        HttpServer broker = startBroker(request -> {
+            if (request.endsWith("/search")) {
+                collection.acceptLossOfAllRows();
+            }
+        });
+        BatchWriter writer = collection.createWriter(1);
+        var options = new CollectionImport.Options("c", CollectionSettings.DEFAULT, false, null);
+        try (TidemarkClient client = createClient(broker);
+                CollectionImport target = new CollectionImport(client, options, writer, _ -> {})) {
+            target.addOperation(createRow(0));
+            writer.flushBatches();
+
+            assertThatThrownBy(target::finishImport).hasMessageContaining("accepted a loss");
+        } finally {
+            broker.stop(0);
+        }
+    }
+
+    @Test
+    void holdsAPinWhileScanningDeletes() throws IOException {
+        List<String> requests = new CopyOnWriteArrayList<>();
+        HttpServer broker = startBroker(requests::add);
+        try (TidemarkClient client = createClient(broker)) {
+            new StoredCollection.Remote(client, "c").scanDeletes(_ -> {});
+
+            assertThat(requests)
+                    .containsSubsequence("POST /v1/pins", "POST /v1/collections/c/scan", "DELETE /v1/pins/p");
         } finally {
             broker.stop(0);
         }

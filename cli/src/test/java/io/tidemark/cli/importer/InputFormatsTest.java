@@ -425,17 +425,33 @@ class InputFormatsTest {
     }
 
     @Test
-    void readsANestedColumnWhoseTopLevelFieldIsNull() {
-        String rows =
-                "{'id':1,'deleted':null,'text':'a','attributes':{'deleted':true}}{'id':2,'text':null,'attributes':{'text':'b'}}";
-        ColumnMapping deletedMapping =
-                new ColumnMapping("id", List.of("text"), List.of(), List.of(), new FeedColumns(null, null, "deleted"));
+    void keepsARowOfSingleDashesAfterABlankLine() throws IOException {
+        assertThat(readDocuments("id,text\n\n-,-\n")).containsExactly(new Document("-", "-"));
+    }
 
-        new DocumentReader(deletedMapping, UTF_8)
+    private void readJsonFeed(String rows) {
+        ColumnMapping feedMapping = new ColumnMapping(
+                "id", List.of("title", "text"), List.of(), List.of(), new FeedColumns(null, "vector", "deleted"));
+        new DocumentReader(feedMapping, UTF_8)
                 .readOperations(
                         "file", new ByteArrayInputStream(rows.replace('\'', '"').getBytes(UTF_8)), operations::add);
+    }
 
-        assertThat(operations).extracting(Operation::isDelete).containsExactly(true, false);
-        assertThat(operations.getLast().document()).isEqualTo(new Document("2", "b"));
+    @Test
+    void keepsTheAttributeBesideANullTextOrVectorColumn() {
+        readJsonFeed("{'id':1,'title':null,'text':'b','vector':null,'deleted':null,"
+                + "'attributes':{'title':'Dr','vector':'phishing','deleted':null}}");
+
+        assertThat(operations)
+                .extracting(Operation::document)
+                .containsExactly(new Document("1", "b", Map.of("title", "Dr", "vector", "phishing"), null, null));
+    }
+
+    @Test
+    void refusesANullDeletedColumnBesideANestedValue() {
+        assertThatThrownBy(() -> readJsonFeed(
+                        "{'id':1,'title':'a','text':'b','vector':null,'deleted':null,'attributes':{'deleted':true}}"))
+                .hasMessageContainingAll("file:1", "'deleted' is null but has a value in 'attributes'");
+        assertThat(operations).isEmpty();
     }
 }

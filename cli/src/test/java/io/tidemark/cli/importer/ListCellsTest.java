@@ -13,6 +13,7 @@ class ListCellsTest {
         assertThat(ListCells.parseCell("(1, -2.5)")).contains(List.of("1", "-2.5"));
         assertThat(ListCells.parseCell("(1,)")).contains(List.of("1"));
         assertThat(ListCells.parseCell("(1, 'a, b')")).contains(List.of("1", "a, b"));
+        assertThat(ListCells.parseCell("(1, 'a (b)', ':)')")).contains(List.of("1", "a (b)", ":)"));
     }
 
     @ParameterizedTest
@@ -23,7 +24,12 @@ class ListCellsTest {
                 "dict_keys(['a'])",
                 "{'k': 1, 'j': 2}",
                 "{1: 'a'}",
-                "(1, None)"
+                "(1, None)",
+                "(None, 'a')",
+                "(True, False)",
+                "(1e-05, 2)",
+                "(np.int64(1), np.int64(2))",
+                "(1, (2, 3))"
             })
     void refusesOtherPythonContainers(String cell) {
         assertThat(ListCells.parseCell(cell)).isEmpty();
@@ -31,7 +37,13 @@ class ListCellsTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"(1) first, (2) second", "(2024), draft (old)", "f(x), g(y)", "(1,000) units, box (large)", "(1)"
+            strings = {
+                "(1) first, (2) second",
+                "(2024), draft (old)",
+                "f(x), g(y)",
+                "(1,000) units, box (large)",
+                "(1)",
+                "(Ann's) draft, copy (Bob's)"
             })
     void keepsParenthesesInPlainElements(String cell) {
         assertThat(ListCells.parseCell(cell)).contains(List.of(cell.split(", ?")));

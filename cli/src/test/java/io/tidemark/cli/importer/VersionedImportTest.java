@@ -370,4 +370,16 @@ class VersionedImportTest {
         interruptImport(document, 3);
         assertThatThrownBy(() -> importDocument(document)).hasMessageContaining("lacks some of its last attributes");
     }
+
+    @Test
+    @ExpectedFailure(bug = "clients/import_delete_scan_stalls_on_slow_link", message = "scans of the collection")
+    void deleteWithItsRowsDateInWholeSecondsNeedsNoScan() {
+        importRows(1, "2026-03-04 10:00:00+00,a,stored,false\n");
+        importRows(1, "2026-03-04 10:00:00+00,a,,true\n");
+
+        assertThat(listTexts()).isEmpty();
+        assertThat(collection.getVersionScanCount())
+                .as("scans of the collection")
+                .isZero();
+    }
 }

@@ -1,0 +1,9 @@
+# A row of single dashes after a blank line was dropped
+
+**Found by** the independent tester of the import fixes. `id,text`, a blank line and `-,-` imported nothing, with exit status 0.
+
+**Cause.** [An earlier fix](import-markdown-rule-row.md) looked for the header rule beyond blank lines, without a minimum length.
+
+**Fix.** After a blank line, a rule needs a cell with `---`.
+
+**Test.** `InputFormatsTest.keepsARowOfSingleDashesAfterABlankLine`.

@@ -34,6 +34,9 @@ and D numbers are disagreements between documents.
 | `import_range_row_blocks_resume`, the rest: a pipe | `RangeCellCheckTest` | [entry](import-r-range.md) |
 | K49, the rest: `large_writes_refused_on_slow_cores`; intermittent, and no fix was attempted | `LimitsTest` | [entry](k49-concurrent-large-writes.md) |
 | `unreadable_copy_of_lost_object`; no fix was attempted | `UnreadableCopyTest` | [entry](unreadable-cached-file.md) |
+| `waiting_results_hold_permit`, the rest: a reader that stalls before the repeated query | `WaitingSearchPermitTest` | [entry](waiting-results-hold-permit.md) |
+| `returned_indexer_stops_flushes`, the rest: two indexers with one name and one address | `IndexerTest` | [entry](returned-indexer-stops-flushes.md) |
+| `import_delete_scan_stalls_on_slow_link`; no fix was attempted | `VersionedImportTest` | [entry](import-delete-scan-on-slow-link.md) |
 | K39's scenario, R3, K40, K69: refusals and latency near capacity | `AvailabilityTest` | [entry](scenario-runs-of-0.5.0.md) |
 
 ## Not reproduced
@@ -196,15 +199,19 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [idle_cut_off_indexer_holds_log](idle-cut-off-indexer-holds-log.md) | `StoreInventoryTest` |
 | [idle_priority_process_starves_flushes](pacing-delays-steady-flushes.md) | `DeferrableWorkShareTest` |
 | [import_checkpoint_crosses_restore](import-checkpoint-crosses-restore.md) | `ImportOutageTest` |
+| [import_delete_scan_expires](import-delete-scan-expires.md) | `ImportOutageTest` |
 | [import_downloads_feed_on_slow_link](import-lease-search-on-slow-link.md) | `FencedWriterTest` |
+| [import_drops_dash_row_after_blank](import-dash-row-after-blank.md) | `InputFormatsTest` |
 | [import_extra_empty_cell](import-extra-empty-cell.md) | `InputFormatsTest` |
 | [import_false_refusals](import-false-refusals.md) | `InputFormatsTest` |
 | [import_list_unescapes_text](import-list-unescapes-text.md) | `InputFormatsTest` |
 | [import_markdown_rule_row](import-markdown-rule-row.md) | `InputFormatsTest` |
 | [import_markdown_rule_without_outer_bars](import-markdown-rule-row.md) | `InputFormatsTest` |
 | [import_misread_cells](import-misread-cells.md) | `EscapeCheckTest` |
+| [import_misses_loss_during_final_wait](import-misses-loss-during-final-wait.md) | `ImportOutageTest` |
 | [import_mysql_output](import-mysql-output.md) | `InputFormatsTest` |
 | [import_null_hides_nested_column](import-null-hides-nested-column.md) | `InputFormatsTest` |
+| [import_null_takes_attribute](import-null-takes-attribute.md) | `InputFormatsTest` |
 | [import_older_delete_wins](import-older-delete-wins.md) | `VersionedImportTest` |
 | [import_older_delete_wins_after_replacement](import-older-delete-wins.md) | `VersionedImportTest` |
 | [import_psql_continuation](import-psql-continuation.md) | `InputFormatsTest` |
@@ -215,6 +222,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [import_renamed_second_header](import-renamed-second-header.md) | `InputFormatsTest` |
 | [import_repeated_header_rule](import-header-rule.md) | `InputFormatsTest` |
 | [import_restore_check_downloads_feed](import-restore-check-downloads-feed.md) | `ImportOutageTest`, `TidemarkClientTest` |
+| [import_splits_other_tuples](import-other-tuples.md) | `ListCellsTest` |
 | [invalid_key_line_stops_restart](invalid-key-line-stops-restart.md) | `AuthenticatorTest` |
 | [java_batch_waits_for_large_response](java-batch-waits-for-large-response.md) | `BatchTest`, `RequestBatcherTest` |
 | [large_write_answered_after_timeout](large-write-answered-after-timeout.md) | `WriteTimeoutTest` |
@@ -412,7 +420,8 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 New leads, not followed up:
 
 - Seen once each: a cursor outlived its 20 s by 4.5 s across a restart of all controllers; timestamps ran 1.9 s ahead after a controller outage.
-- The change feed accepts a future `after_ts`, and returns it as `through_ts`.
+- With `log_retention=2s`, two older copies of the store left a live segment lost although a pin held the log.
+- The control of `operator/log_hold_ends_during_restore` once timed out in its setup, waiting for the log's truncation.
 - A merge's native memory grows with its rows.
 - A member can report a term that it failed to store, and restart with a lower one. A peer's guard may then refuse the leader until an election.
 - A reader that named the bucket by another endpoint once exited as a stale copy while repairable objects were missing.

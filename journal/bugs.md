@@ -222,6 +222,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [import_renamed_second_header](import-renamed-second-header.md) | `InputFormatsTest` |
 | [import_repeated_header_rule](import-header-rule.md) | `InputFormatsTest` |
 | [import_restore_check_downloads_feed](import-restore-check-downloads-feed.md) | `ImportOutageTest`, `TidemarkClientTest` |
+| [import_short_rule_after_blank](import-dash-row-after-blank.md) | `InputFormatsTest` |
 | [import_splits_other_tuples](import-other-tuples.md) | `ListCellsTest` |
 | [invalid_key_line_stops_restart](invalid-key-line-stops-restart.md) | `AuthenticatorTest` |
 | [java_batch_waits_for_large_response](java-batch-waits-for-large-response.md) | `BatchTest`, `RequestBatcherTest` |

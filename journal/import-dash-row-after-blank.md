@@ -7,3 +7,6 @@
 **Fix.** After a blank line, a rule needs a cell with `---`.
 
 **Test.** `InputFormatsTest.keepsARowOfSingleDashesAfterABlankLine`.
+
+The independent tester of this fix showed that it made a document of a short Markdown rule, such as `|:-:|:--|`, after a blank line. A file that is delimited by bars
+now needs no `---` there. `InputFormatsTest.skipsAShortMarkdownHeaderRuleAfterABlankLine` fails without that.

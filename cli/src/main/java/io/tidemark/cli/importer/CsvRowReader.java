@@ -173,7 +173,8 @@ final class CsvRowReader {
                 && PSQL_DECORATION.matcher(cells.getFirst()).matches();
         boolean followsHeader = lineNumber == latestHeaderLineNumber + 1;
         isPsqlAligned |= isPsqlDecoration && followsHeader;
-        boolean mayBeHeaderRule = followsHeader && (!isPreviousRecordBlank || hasThreeDashes(cells));
+        boolean mayBeHeaderRule =
+                followsHeader && (!isPreviousRecordBlank || hasBarDelimiter() || hasThreeDashes(cells));
         isPreviousRecordBlank = cells.stream().allMatch(String::isBlank);
         if (isPreviousRecordBlank) {
             if (followsHeader) {
@@ -232,9 +233,11 @@ final class CsvRowReader {
     }
 
     private boolean mayBeMarkdownRule(List<String> cells) {
-        return (header.names.getFirst().isEmpty() || hasHeaderRule)
-                && header.format.getDelimiterString().equals("|")
-                && hasThreeDashes(cells);
+        return (header.names.getFirst().isEmpty() || hasHeaderRule) && hasBarDelimiter() && hasThreeDashes(cells);
+    }
+
+    private boolean hasBarDelimiter() {
+        return header.format.getDelimiterString().equals("|");
     }
 
     /** Cells of one or two dashes may be placeholders in a data row. */

@@ -417,6 +417,12 @@ class InputFormatsTest {
                 .containsExactly("1", "-");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"id|text\n\n--|--\n1|a\n", "|id|text|\r\r\n|:-:|:--|\r\r\n|1|a|\r\r\n"})
+    void skipsAShortMarkdownHeaderRuleAfterABlankLine(String table) throws IOException {
+        assertThat(readDocuments(table)).extracting(Document::id).containsExactly("1");
+    }
+
     @Test
     void keepsARowOfDashesInAFileWithoutAHeaderRule() throws IOException {
         assertThat(readDocuments("id|text\n1|a\n---|---\n"))

@@ -7,6 +7,7 @@ and D numbers are disagreements between documents.
 
 | Bug | Test | Journal |
 |---|---|---|
+| `restore_before_loss_drops_patched_documents`; no fix was attempted | `AcceptedLossTest` | [entry](restore-before-loss-drops-patched-documents.md) |
 | `store_copy_outlasts_erasure_delay`, under a tight `max_erasure_delay`; it conflicts with P9 | `CatalogBackupWriterTest` | [entry](slow-store-copy.md) |
 | A return to a backup with a slow wall clock, if no node has evidence; no fix is possible | `ClockFailoverTest` | [entry](restore-with-slow-clock.md) |
 | K10, the rest: foreign log disks of 0.3.0 that match by coincidence; no fix is possible | `ShardProvenanceTest` | [entry](k10-foreign-log-disks-confirm-each-other.md) |
@@ -429,7 +430,6 @@ New leads, not followed up:
 - The controllers' list of retired objects grows while the store refuses deletes.
 - A damaged segment holds the log, so the controller's memory limit may eventually stop all writes.
 - In one of five runs, a broker that was cut off from the controller's leader served no write for 7 s after its relaying follower was paused. `LeaderRelay` retries failed routes.
-- After a restore, a segment with patches from before an accepted loss in their collection is listed as lost, even if the loss changed nothing that precedes them.
 - After the loss of a compacted range, a pin may hold an older range in the log beyond the loss's merge records. A repair from that range would undo the loss there.
 - `purge` may succeed while a second reader with the same name holds the data.
 - An unreadable newest catalog backup may block an indexer's start.

@@ -177,6 +177,29 @@ class AcceptedLossTest extends RepairFixture {
     }
 
     @Test
+    @ExpectedFailure(
+            bug = "restore_before_loss_drops_patched_documents",
+            message = "the lost segments after the restore")
+    void completesACopyFromBeforeAPatchThatPrecedesALoss() throws Exception {
+        SegmentInfo lost = flushSegment(3000, createUpsert(1));
+        Map<Path, byte[]> copy = copyStore();
+        flushSegment(0, createPatch(1));
+        controller.truncateLog(lost.getThroughTs());
+        deleteCopies();
+        Files.delete(getObject(lost, "text"));
+        startIndexer();
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+
+        wipeIndexer();
+        restoreStore(copy);
+        startIndexer();
+        AWAIT.until(() -> isStoreValid() || !listLostSegments().isEmpty());
+
+        assertThat(listLostSegments()).as("the lost segments after the restore").isEmpty();
+    }
+
+    @Test
     void completesACopyFromAfterALossWithoutReplayingEarlierPatches() throws Exception {
         SegmentInfo lost = flushSegment(1000, createUpsert(1));
         flushSegment(0, createPatch(1));

@@ -72,6 +72,22 @@ final class LocalObjectStore implements ObjectStore {
         }
     }
 
+    @Override
+    public void copyObject(ObjectStore source, String key, Path temporaryDirectory) throws IOException {
+        Path object = resolveKey(key);
+        Path upload = createUploadPath(key);
+        try {
+            try (InputStream content = source.openObject(key)) {
+                Files.copy(content, upload);
+            }
+            syncPath(upload);
+            Files.move(upload, object, ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(upload);
+        }
+        syncPath(directory);
+    }
+
     private Path createUploadPath(String key) {
         return directory.resolve(UPLOAD_PREFIX + key + "~" + UUID.randomUUID());
     }

@@ -2,7 +2,9 @@ package io.tidemark.storage;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,21 @@ public interface ObjectStore extends AutoCloseable {
         return new LocalObjectStore(Path.of(location), areCopiesTemporary);
     }
 
+    /** As {@link #open(String)}. If any variable {@code BACKUP_AWS_*} is set, these replace all of {@code AWS_*}. */
+    static ObjectStore openBackup(String location) throws IOException {
+        return location.startsWith("s3://")
+                ? new S3ObjectStore(
+                        URI.create(location),
+                        S3Connection.selectBackupVariables(System.getenv()),
+                        S3ObjectStore.IDLE_TIMEOUT)
+                : open(location);
+    }
+
+    /** Returns true if {@link #open} would create a directory. */
+    static boolean isMissingDirectory(String location) {
+        return !location.contains("://") && Files.notExists(Path.of(location));
+    }
+
     /** Throws if this location is not the cluster's store. Call it between observing the store and reporting the result. */
     default StoreInstance identifyInstance() throws IOException {
         return new StoreInstance(0, false);
@@ -48,6 +65,25 @@ public interface ObjectStore extends AutoCloseable {
         putObjects(sourceByKey);
         for (String key : sourceByKey.keySet()) {
             verifyObject(key, verifier);
+        }
+    }
+
+    /**
+     * As {@link #putObjects}, for an object of {@code source}. The copy is never a hard link, and the caller verifies it.
+     * Throws {@code NoSuchFileException} if the source lacks the object.
+     *
+     * @param temporaryDirectory holds the object meanwhile if this store cannot read it from {@code source} directly
+     */
+    default void copyObject(ObjectStore source, String key, Path temporaryDirectory) throws IOException {
+        Path file = Files.createTempFile(temporaryDirectory, key, null);
+        try {
+            try (InputStream content = source.openObject(key);
+                    OutputStream output = Files.newOutputStream(file)) {
+                content.transferTo(output);
+            }
+            putObjects(Map.of(key, file));
+        } finally {
+            Files.delete(file);
         }
     }
 

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.stream.Collectors;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -42,6 +43,7 @@ final class S3Connection implements AutoCloseable {
     private static final String INSTANCE_ENDPOINT = "AWS_EC2_METADATA_SERVICE_ENDPOINT";
     private static final String S3_ENDPOINT = "AWS_ENDPOINT_URL";
     private static final String STS_ENDPOINT = "AWS_ENDPOINT_URL_STS";
+    private static final String BACKUP_PREFIX = "BACKUP_";
 
     private final Map<String, String> environment;
     private final Deque<SdkAutoCloseable> resources = new ArrayDeque<>();
@@ -50,7 +52,10 @@ final class S3Connection implements AutoCloseable {
 
     /** Sends no request. Throws {@link IllegalArgumentException} if a variable is missing or malformed. */
     S3Connection(Map<String, String> environment, Duration idleTimeout) {
-        this.environment = Maps.filterValues(environment, value -> !value.isBlank());
+        this.environment = Map.copyOf(Maps.filterEntries(
+                environment,
+                variable -> variable.getKey().startsWith("AWS_")
+                        && !variable.getValue().isBlank()));
         httpClient = addResource(new IdleTimeoutHttpClient(idleTimeout));
         try {
             client = addResource(createClient());
@@ -62,6 +67,21 @@ final class S3Connection implements AutoCloseable {
 
     S3Client getClient() {
         return client;
+    }
+
+    /** Returns the variables {@code BACKUP_AWS_*} as {@code AWS_*}, or {@code environment} if it has none. */
+    static Map<String, String> selectBackupVariables(Map<String, String> environment) {
+        Map<String, String> selected = environment.entrySet().stream()
+                .filter(variable -> variable.getKey().startsWith(BACKUP_PREFIX + "AWS_")
+                        && !variable.getValue().isBlank())
+                .collect(Collectors.toMap(
+                        variable -> variable.getKey().substring(BACKUP_PREFIX.length()), Map.Entry::getValue));
+        return selected.isEmpty() ? environment : selected;
+    }
+
+    /** Returns true if both use the same server and credentials, so that one request can read and write both stores. */
+    boolean hasSameAccess(S3Connection other) {
+        return environment.equals(other.environment);
     }
 
     private S3Client createClient() {

@@ -138,6 +138,77 @@ final class S3ObjectStore implements ObjectStore {
 
     private CompleteMultipartUploadResponse uploadParts(String key, ByteSource content, List<HashCode> digests)
             throws IOException {
+        return runMultipartUpload(
+                key,
+                digests.size(),
+                (uploadId, partNumber) -> client.uploadPart(
+                                request -> request.bucket(bucket)
+                                        .key(keyPrefix + key)
+                                        .uploadId(uploadId)
+                                        .partNumber(partNumber)
+                                        .contentMD5(formatMd5(digests.get(partNumber - 1))),
+                                createBody(content.slice((partNumber - 1) * PART_BYTES, PART_BYTES)))
+                        .eTag());
+    }
+
+    @Override
+    public void copyObject(ObjectStore source, String key, Path temporaryDirectory) throws IOException {
+        if (source instanceof S3ObjectStore other && connection.hasSameAccess(other.connection)) {
+            runRequests("copy " + other.getLocation() + key, () -> {
+                try {
+                    copyOnServer(other, key);
+                    return true;
+                } catch (NoSuchKeyException absent) {
+                    throw new NoSuchFileException(other.getLocation() + key);
+                } catch (S3Exception failure) {
+                    // The SDK has no exception type for this error of a copy.
+                    if ("NoSuchKey".equals(failure.awsErrorDetails().errorCode())) {
+                        throw new NoSuchFileException(other.getLocation() + key);
+                    }
+                    throw failure;
+                }
+            });
+        } else {
+            ObjectStore.super.copyObject(source, key, temporaryDirectory);
+        }
+    }
+
+    /** One request may copy up to 5 GB, but its response must start within the idle timeout, so parts are smaller. */
+    private void copyOnServer(S3ObjectStore source, String key) throws IOException {
+        String sourceKey = source.keyPrefix + key;
+        long sizeBytes = client.headObject(
+                        request -> request.bucket(source.bucket).key(sourceKey))
+                .contentLength();
+        if (sizeBytes <= PART_BYTES) {
+            client.copyObject(request -> request.sourceBucket(source.bucket)
+                    .sourceKey(sourceKey)
+                    .destinationBucket(bucket)
+                    .destinationKey(keyPrefix + key));
+            return;
+        }
+        int partCount = Math.toIntExact(Math.ceilDiv(sizeBytes, PART_BYTES));
+        var _ = runMultipartUpload(key, partCount, (uploadId, partNumber) -> {
+            String range =
+                    "bytes=" + (partNumber - 1) * PART_BYTES + "-" + (Math.min(partNumber * PART_BYTES, sizeBytes) - 1);
+            return client.uploadPartCopy(request -> request.sourceBucket(source.bucket)
+                            .sourceKey(sourceKey)
+                            .copySourceRange(range)
+                            .destinationBucket(bucket)
+                            .destinationKey(keyPrefix + key)
+                            .uploadId(uploadId)
+                            .partNumber(partNumber))
+                    .copyPartResult()
+                    .eTag();
+        });
+    }
+
+    private interface PartSender {
+        /** Returns the part's ETag. The first {@code partNumber} is 1. */
+        String sendPart(String uploadId, int partNumber) throws IOException;
+    }
+
+    private CompleteMultipartUploadResponse runMultipartUpload(String key, int partCount, PartSender sender)
+            throws IOException {
         abortOwnUpload(key);
         String objectKey = keyPrefix + key;
         String uploadId = client.createMultipartUpload(
@@ -147,19 +218,11 @@ final class S3ObjectStore implements ObjectStore {
         unfinishedUploadsByKey.put(key, started);
         writeUploadRecord(started);
         List<CompletedPart> parts = new ArrayList<>();
-        for (HashCode digest : digests) {
-            int partNumber = parts.size() + 1;
-            ByteSource part = content.slice(parts.size() * PART_BYTES, PART_BYTES);
-            String md5 = formatMd5(digest);
-            String eTag = client.uploadPart(
-                            request -> request.bucket(bucket)
-                                    .key(objectKey)
-                                    .uploadId(uploadId)
-                                    .partNumber(partNumber)
-                                    .contentMD5(md5),
-                            createBody(part))
-                    .eTag();
-            parts.add(CompletedPart.builder().partNumber(partNumber).eTag(eTag).build());
+        for (int partNumber = 1; partNumber <= partCount; partNumber++) {
+            parts.add(CompletedPart.builder()
+                    .partNumber(partNumber)
+                    .eTag(sender.sendPart(uploadId, partNumber))
+                    .build());
         }
         CompleteMultipartUploadResponse response = client.completeMultipartUpload(request -> request.bucket(bucket)
                 .key(objectKey)

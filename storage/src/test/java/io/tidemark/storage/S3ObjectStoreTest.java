@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.testsupport.ReservedPorts;
+import io.tidemark.testsupport.TcpProxy;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -66,6 +68,8 @@ class S3ObjectStoreTest {
                 "tidemark",
                 "AWS_SECRET_ACCESS_KEY",
                 "test-secret",
+                "AWS_REGION",
+                "us-east-1",
                 "AWS_ENDPOINT_URL",
                 "http://" + address);
         connection = new S3Connection(environment, S3ObjectStore.IDLE_TIMEOUT);
@@ -107,6 +111,49 @@ class S3ObjectStoreTest {
         assertThat(client.listObjectsV2(request -> request.bucket("test").prefix("multipart/"))
                         .contents())
                 .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, (int) S3ObjectStore.PART_BYTES + 12_345})
+    void copiesOnTheServerWithoutATemporaryFile(int sizeBytes) throws IOException {
+        byte[] content = new byte[sizeBytes];
+        new Random(1).nextBytes(content);
+        Path missingDirectory = directory.resolve("missing");
+        try (ObjectStore source = openStore("s3://test/source");
+                ObjectStore target = openStore("s3://test/target")) {
+            source.putObjects(Map.of("a1-0.text", Files.write(directory.resolve("copied"), content)));
+
+            target.copyObject(source, "a1-0.text", missingDirectory);
+
+            assertThat(Arrays.mismatch(target.readObject("a1-0.text"), content)).isEqualTo(-1);
+            assertThatThrownBy(() -> target.copyObject(source, "absent", missingDirectory))
+                    .isInstanceOf(NoSuchFileException.class);
+        }
+    }
+
+    @Test
+    void copiesThroughATemporaryFileToTheEndpointOfTheBackupVariables(@TempDir Path temporaryDirectory)
+            throws IOException {
+        Map<String, String> variables = new HashMap<>(Map.of("AWS_SESSION_TOKEN", "not for the backup"));
+        environment.forEach((name, value) -> variables.put("BACKUP_" + name, value));
+        try (TcpProxy proxy =
+                new TcpProxy(URI.create(environment.get("AWS_ENDPOINT_URL")).getAuthority())) {
+            variables.put("BACKUP_AWS_ENDPOINT_URL", "http://" + proxy.getAddress());
+            try (ObjectStore source = openStore("s3://test/near");
+                    ObjectStore target = new S3ObjectStore(
+                            URI.create("s3://test/far"),
+                            S3Connection.selectBackupVariables(variables),
+                            S3ObjectStore.IDLE_TIMEOUT)) {
+                source.putObjects(Map.of("a1-0.text", Files.writeString(directory.resolve("near"), "content")));
+                assertThatThrownBy(() -> target.copyObject(source, "a1-0.text", directory.resolve("missing")))
+                        .hasMessageContaining("missing");
+
+                target.copyObject(source, "a1-0.text", temporaryDirectory);
+
+                assertThat(target.readObject("a1-0.text")).asString().isEqualTo("content");
+                assertThat(temporaryDirectory).isEmptyDirectory();
+            }
+        }
     }
 
     @Test

@@ -2,17 +2,14 @@ package io.tidemark.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tidemark.testsupport.ReservedPorts;
+import io.tidemark.testsupport.MinioServer;
 import io.tidemark.testsupport.TcpProxy;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -36,55 +32,24 @@ class S3ObjectStoreTest {
     @TempDir
     static Path directory;
 
-    static Process server;
+    static MinioServer server;
     static Map<String, String> environment;
     static S3Connection connection;
     static S3Client client;
 
     @BeforeAll
-    static void startServer() throws Exception {
-        String executable = System.getenv("TIDEMARK_MINIO");
-        assumeTrue(executable != null, "TIDEMARK_MINIO is not set");
-        String address = "127.0.0.1:" + ReservedPorts.reservePort();
-        ProcessBuilder builder = new ProcessBuilder(
-                        executable, "server", directory.resolve("data").toString(), "--address", address)
-                .redirectErrorStream(true)
-                .redirectOutput(directory.resolve("minio.log").toFile());
-        builder.environment()
-                .putAll(Map.of(
-                        "MINIO_ROOT_USER",
-                        "tidemark",
-                        "MINIO_ROOT_PASSWORD",
-                        "test-secret",
-                        "MINIO_UPDATE",
-                        "off",
-                        "MINIO_BROWSER",
-                        "off",
-                        "MINIO_CALLHOME_ENABLE",
-                        "off"));
-        server = builder.start();
-        environment = Map.of(
-                "AWS_ACCESS_KEY_ID",
-                "tidemark",
-                "AWS_SECRET_ACCESS_KEY",
-                "test-secret",
-                "AWS_REGION",
-                "us-east-1",
-                "AWS_ENDPOINT_URL",
-                "http://" + address);
+    static void startServer() throws IOException {
+        server = MinioServer.startServer(directory);
+        environment = server.getEnvironment();
         connection = new S3Connection(environment, S3ObjectStore.IDLE_TIMEOUT);
         client = connection.getClient();
-        await().atMost(Duration.ofSeconds(20))
-                .pollInterval(Duration.ofMillis(200))
-                .ignoreExceptionsInstanceOf(SdkException.class)
-                .untilAsserted(() -> client.createBucket(request -> request.bucket("test")));
     }
 
     @AfterAll
-    static void stopServer() throws InterruptedException {
+    static void stopServer() {
         if (server != null) {
             connection.close();
-            server.destroyForcibly().waitFor();
+            server.close();
         }
     }
 

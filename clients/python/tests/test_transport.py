@@ -20,6 +20,11 @@ def format_error(status, code):
     return status, json.dumps({"error": {"code": code, "message": "reason", "retryable": True}})
 
 
+def format_deadline_refusal(latest_ts):
+    error = {"code": "commit_deadline_passed", "message": f"latest timestamp {latest_ts}", "retryable": False}
+    return 410, json.dumps({"error": error})
+
+
 class ScriptedHandler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
@@ -31,9 +36,13 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         return super().handle_expect_100()
 
     def do_POST(self):
-        self.server.requests.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
-        self.server.connections.append(self.connection)
-        status, body = self.server.replies.pop(0)
+        request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        if request.get("commit_deadline_ts") == 0:
+            status, body = format_deadline_refusal(self.server.timestamps.pop(0))
+        else:
+            self.server.requests.append(request)
+            self.server.connections.append(self.connection)
+            status, body = self.server.replies.pop(0)
         self.close_connection = status == 0
         if status != 0:
             self.send_response_only(status)
@@ -59,6 +68,7 @@ class TransportTest(unittest.TestCase):
     def start_server(self, *, is_stopping):
         server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler))
         server.requests, server.replies, server.connections, server.is_stopping = [], [], [], is_stopping
+        server.timestamps = [1]
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         self.addCleanup(server.shutdown)
         return server, f"http://127.0.0.1:{server.server_port}"
@@ -69,7 +79,7 @@ class TransportTest(unittest.TestCase):
         stopping_server.replies += [COMMITTED] * 6
         with Client([self.url, stopping_url]) as client:
             for _ in range(6):
-                client.write("c")
+                client.write("c", commit_deadline_ts=9)
         self.assertEqual(len(stopping_server.requests), 1)
 
     def test_repeats_write_whose_body_a_stopping_broker_did_not_request(self):
@@ -88,6 +98,28 @@ class TransportTest(unittest.TestCase):
         self.client.write("c", commit_deadline_ts=9)
         self.assertEqual(self.server.requests[0]["commit_deadline_ts"], 9)
 
+    def test_derives_deadline_from_cluster_timestamp_and_renews_it_after_a_skip(self):
+        self.server.timestamps[:] = [10**12]
+        self.server.replies += [format_deadline_refusal(10**13), COMMITTED]
+        start_time = time.monotonic()
+        self.assertEqual(self.client.write("c", deletes=["a"], timeout_ms=30_000), 7)
+        elapsed_micros = (time.monotonic() - start_time) * 1e6
+        for request, latest_ts in zip(self.server.requests, [10**12, 10**13], strict=True):
+            self.assertTrue(0 <= request["commit_deadline_ts"] - latest_ts - 30_000_000 <= elapsed_micros, request)
+
+    def test_writes_id_of_unanswered_write_only_after_its_deadline(self):
+        self.server.replies += [CONNECTION_CLOSED, COMMITTED, COMMITTED, COMMITTED]
+        with self.assertRaises(TidemarkError) as caught:
+            self.client.write("c", upserts=[{"id": "a", "text": "t"}])
+        deadline_ts = self.server.requests[0]["commit_deadline_ts"]
+        self.assertEqual(caught.exception.commit_deadline_ts, deadline_ts)
+        self.server.timestamps[:] = [deadline_ts - 1, deadline_ts]
+        self.client.write("c", deletes=["b"])
+        self.client.write("d", deletes=["a"])
+        self.assertEqual(len(self.server.timestamps), 2)
+        self.client.write("c", deletes=[{"id": "a", "version": 1}])
+        self.assertEqual(self.server.timestamps, [])
+
     def test_retries_refused_write(self):
         self.server.replies += [format_error(429, "overloaded"), format_error(503, "unavailable"), COMMITTED]
         self.assertEqual(self.client.write("c", deletes=["a"]), 7)
@@ -101,7 +133,7 @@ class TransportTest(unittest.TestCase):
                 self.server.requests.clear()
                 self.server.replies[:] = [reply, COMMITTED]
                 with self.assertRaises(TidemarkError) as caught:
-                    self.client.write("c", deletes=["a"])
+                    self.client.write("c", deletes=[str(reply)])
                 self.assertTrue(pickle.loads(pickle.dumps(caught.exception)).is_outcome_unknown)
                 self.assertEqual(len(self.server.requests), 1)
 

@@ -4,7 +4,7 @@ import itertools
 import json
 import random
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from tidemark._endpoint import BrokerEndpoint, Response
@@ -13,6 +13,9 @@ from tidemark.errors import NO_RESPONSE, TidemarkError
 _RESPONSE_MARGIN_SECONDS = 2.0
 _INITIAL_BACKOFF_SECONDS = 0.025
 _MAX_BACKOFF_SECONDS = 2.0
+
+Body = Mapping[str, Any] | Callable[[], Mapping[str, Any]]
+"""The fields of a request, or a function that returns them for each attempt."""
 
 
 class Transport:
@@ -29,7 +32,7 @@ class Transport:
         self,
         method: str,
         path: str,
-        body: Mapping[str, Any] | None = None,
+        body: Body | None = None,
         *,
         timeout_ms: int = 30_000,
         is_repeatable: bool = True,
@@ -39,10 +42,10 @@ class Transport:
 
         Returns the response, or the value of its `required_field`.
         """
-        payload = None if body is None else _encode_body(body)
         timeout_seconds = max(timeout_ms, 0) / 1000 + _RESPONSE_MARGIN_SECONDS
         call_number = next(self._call_numbers)
         for attempt in itertools.count(1):
+            payload = None if body is None else _encode_body(body() if callable(body) else body)
             response = None
             try:
                 broker = self._select_broker(call_number + attempt)

@@ -10,6 +10,7 @@ from urllib.parse import quote, urlencode
 from tidemark import models
 from tidemark._endpoint import BrokerEndpoint
 from tidemark._transport import Transport
+from tidemark._writes import WriteSender
 
 _DEFAULT_READ_TIMEOUT_MS = 1000
 _DEFAULT_SCAN_TIMEOUT_MS = 30_000
@@ -40,6 +41,7 @@ class Client:
         ssl_context = None if ca_file is None else ssl.create_default_context(cafile=ca_file)
         brokers = [BrokerEndpoint(url, api_key, ssl_context) for url in ([urls] if isinstance(urls, str) else urls)]
         self._transport = Transport(brokers, max_attempt_count)
+        self._writes = WriteSender(self._transport)
         self._read_your_writes = read_your_writes
         # Collections share slots, which bounds memory. A collision only makes a read wait for a later write.
         self._commit_timestamps = [0] * _COMMIT_SLOT_COUNT
@@ -80,15 +82,11 @@ class Client:
     ) -> int:
         """Commits the operations atomically and returns `commit_ts`. After an error, check `is_outcome_unknown`.
 
-        With `commit_deadline_ts`, they commit at or before that timestamp, or never, even if no response arrives.
+        They commit at or before `commit_deadline_ts`, or never, even if no response arrives. By default it is about
+        `timeout_ms` after the attempt, and after an unknown outcome a later write of one of these ids waits for it.
         """
         body = {"upserts": upserts, "deletes": deletes, "patches": patches, "timeout_ms": timeout_ms}
-        if commit_deadline_ts is not None:
-            body["commit_deadline_ts"] = commit_deadline_ts
-        path = _format_path(collection, "/write")
-        commit_ts: int = self._transport.execute_call(
-            "POST", path, body, timeout_ms=timeout_ms, is_repeatable=False, required_field="commit_ts"
-        )
+        commit_ts = self._writes.commit_write(_format_path(collection, "/write"), body, commit_deadline_ts)
         if self._read_your_writes:
             slot = hash(collection) % _COMMIT_SLOT_COUNT
             with self._commit_lock:

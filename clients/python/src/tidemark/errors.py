@@ -31,7 +31,7 @@ _REFUSAL_CODES = frozenset(
 class TidemarkError(Exception):
     """A request that was refused, or whose response did not arrive (`status` 0).
 
-    After `commit_unknown`, the write commits no later than `commit_deadline_ts`, or never.
+    After an unknown outcome, the write commits no later than `commit_deadline_ts`, or never.
     """
 
     status: int

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The body of an error response.
  *
- * @param commitDeadlineTs with {@code commit_unknown}: the write commits no later than this timestamp, or never
+ * @param commitDeadlineTs after an unknown outcome: the write commits no later than this timestamp, or never
  */
 public record ApiError(
         String code,

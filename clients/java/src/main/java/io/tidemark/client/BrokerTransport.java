@@ -9,6 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.HttpException;
@@ -66,12 +67,18 @@ final class BrokerTransport implements AutoCloseable {
     }
 
     <T> T executeCall(Call call, Class<T> responseType) {
-        byte[] body = switch (call.body()) {
-            case null -> new byte[0];
-            case byte[] encoded -> encoded;
-            case Object value -> Json.MAPPER.writeValueAsBytes(value);
-        };
+        return executeAttempts(() -> call, options.maxAttemptCount(), responseType);
+    }
+
+    /** Gets the request of each attempt from {@code callFactory}. */
+    <T> T executeAttempts(Supplier<Call> callFactory, int maxAttemptCount, Class<T> responseType) {
         for (int attempt = 1; ; attempt++) {
+            Call call = callFactory.get();
+            byte[] body = switch (call.body()) {
+                case null -> new byte[0];
+                case byte[] encoded -> encoded;
+                case Object value -> Json.MAPPER.writeValueAsBytes(value);
+            };
             long retryAfterMs = 0;
             try {
                 BrokerConnection.Response response =
@@ -80,7 +87,7 @@ final class BrokerTransport implements AutoCloseable {
                 return parseResponse(call, response, responseType);
             } catch (TidemarkClientException failure) {
                 boolean isSafe = call.repeatable() || !failure.isOutcomeUnknown();
-                if (attempt == options.maxAttemptCount() || !failure.getError().retryable() || !isSafe) {
+                if (attempt == maxAttemptCount || !failure.getError().retryable() || !isSafe) {
                     throw failure;
                 }
                 waitBeforeRetry(attempt, retryAfterMs, failure);

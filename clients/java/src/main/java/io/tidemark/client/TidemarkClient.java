@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A thread-safe client of one cluster. Every call throws {@link TidemarkClientException} when it fails.
@@ -30,12 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class TidemarkClient implements AutoCloseable {
     private static final int DEFAULT_READ_TIMEOUT_MS = 1000;
     private static final int DEFAULT_SCAN_TIMEOUT_MS = 10_000;
-    private static final int MAX_REQUEST_BYTES = 16 << 20;
-    private static final int DEFAULT_WRITE_TIMEOUT_MS = 5000;
     private static final int OTHER_TIMEOUT_MS = 30_000;
-
-    private record WriteResponse(
-            @JsonProperty(required = true) long commitTs) {}
 
     private record DropResponse(
             @JsonProperty(required = true) long droppedTs) {}
@@ -49,6 +43,7 @@ public final class TidemarkClient implements AutoCloseable {
     private record PinList(List<Pin> pins) {}
 
     private final BrokerTransport transport;
+    private final WriteSender writes;
     private final boolean readsOwnWrites;
     private final CommitTracker commits = new CommitTracker();
 
@@ -58,6 +53,7 @@ public final class TidemarkClient implements AutoCloseable {
 
     public TidemarkClient(List<URI> brokers, ClientOptions options) {
         transport = new BrokerTransport(brokers, options);
+        writes = new WriteSender(transport, options);
         readsOwnWrites = options.readYourWrites();
     }
 
@@ -88,34 +84,15 @@ public final class TidemarkClient implements AutoCloseable {
 
     /**
      * Commits {@code request} atomically and returns its commit timestamp. After a failure, {@link
-     * TidemarkClientException#isOutcomeUnknown} tells whether it may have committed.
+     * TidemarkClientException#isOutcomeUnknown} tells whether it may have committed, or may still commit until {@link
+     * ApiError#commitDeadlineTs}. A later write of one of its ids waits for that timestamp.
      */
     public long write(String collection, WriteRequest request) {
-        int timeoutMs = Objects.requireNonNullElse(request.timeoutMs(), DEFAULT_WRITE_TIMEOUT_MS);
-        Call call = createWriteCall(formatPath(collection, "/write"), request, timeoutMs);
-        long commitTs = transport.executeCall(call, WriteResponse.class).commitTs();
+        long commitTs = writes.commitWrite(formatPath(collection, "/write"), request);
         if (readsOwnWrites) {
             commits.recordCommit(collection, commitTs);
         }
         return commitTs;
-    }
-
-    /** If the operations alone fill the body, the other fields become query parameters. */
-    private static Call createWriteCall(String path, WriteRequest request, int timeoutMs) {
-        byte[] body = Json.MAPPER.writeValueAsBytes(request);
-        if (body.length > MAX_REQUEST_BYTES) {
-            ObjectNode operations = Json.MAPPER.valueToTree(request);
-            operations.removeIf(field -> !field.isArray() || field.isEmpty());
-            byte[] compactBody = Json.MAPPER.writeValueAsBytes(operations);
-            if (compactBody.length <= MAX_REQUEST_BYTES) {
-                String query = "?timeout_ms=" + timeoutMs
-                        + (request.commitDeadlineTs() == null
-                                ? ""
-                                : "&commit_deadline_ts=" + request.commitDeadlineTs());
-                return new Call("POST", path + query, compactBody, timeoutMs, false);
-            }
-        }
-        return new Call("POST", path, body, timeoutMs, false);
     }
 
     /** Returns one page of hits. */

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Upserts, deletes and patches that commit atomically. An id may appear once.
  *
  * @param deleteVersions the versions of those {@code deletes} that have one
- * @param commitDeadlineTs the request commits at or before this timestamp, or never, even if no response arrives
+ * @param commitDeadlineTs the request commits at or before this timestamp, or never, even if no response arrives;
+ *     if null, the client sets it to about {@code timeoutMs} after the attempt
  */
 public record WriteRequest(
         List<Document> upserts,

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class BrokerStopTest {
     private static final WriteRequest WRITE =
-            WriteRequest.ofDeletes(List.of("a")).withTimeoutMs(30_000);
+            WriteRequest.ofDeletes(List.of("a")).withTimeoutMs(30_000).withCommitDeadlineTs(9);
 
     /** What a fake broker does with one connection. */
     private enum Action {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -33,6 +34,9 @@ class TidemarkClientTest {
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
     private final List<String> requestBodies = new CopyOnWriteArrayList<>();
     private final List<String> requestMethods = new CopyOnWriteArrayList<>();
+    /** The answers to reads of the cluster's timestamp, which are 1 once the queue is empty. */
+    private final Queue<Long> timestamps = new ConcurrentLinkedQueue<>();
+
     private HttpServer server;
     private URI broker;
     private TidemarkClient client;
@@ -42,8 +46,14 @@ class TidemarkClientTest {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
             try (exchange) {
-                requestBodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
-                Reply reply = replies.remove();
+                String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+                Reply reply;
+                if (body.contains("\"commit_deadline_ts\":0")) {
+                    reply = createDeadlineRefusal(Objects.requireNonNullElse(timestamps.poll(), 1L));
+                } else {
+                    requestBodies.add(body);
+                    reply = replies.remove();
+                }
                 requestMethods.add(exchange.getRequestMethod());
                 if (exchange.getRequestMethod().equals("HEAD")) {
                     exchange.sendResponseHeaders(reply.status(), -1);
@@ -82,8 +92,10 @@ class TidemarkClientTest {
         assertThat(client.write("c", WRITE)).isEqualTo(7);
         assertThat(requestBodies)
                 .hasSize(2)
-                .containsOnly(
-                        "{\"upserts\":[{\"id\":\"a\",\"text\":\"text\",\"attributes\":{\"sizeBytes\":1}}],\"deletes\":[]}");
+                .allSatisfy(
+                        body -> assertThat(body)
+                                .startsWith(
+                                        "{\"upserts\":[{\"id\":\"a\",\"text\":\"text\",\"attributes\":{\"sizeBytes\":1}}],\"deletes\":[],\"commit_deadline_ts\":"));
     }
 
     @Test
@@ -102,12 +114,54 @@ class TidemarkClientTest {
                 new Reply(200, "{\"commit"))) {
             requestBodies.clear();
             replies.add(reply);
-            assertThatThrownBy(() -> client.write("c", WRITE))
+            assertThatThrownBy(() -> client.write("c", WriteRequest.ofDeletes(List.of(reply.toString()))))
                     .isInstanceOfSatisfying(
                             TidemarkClientException.class,
                             failure -> assertThat(failure.isOutcomeUnknown()).isTrue());
             assertThat(requestBodies).hasSize(1);
         }
+    }
+
+    @Test
+    void derivesDeadlineFromClusterTimestampAndRenewsItAfterASkip() {
+        timestamps.add(1L << 40);
+        replies.addAll(List.of(createDeadlineRefusal(1L << 41), new Reply(200, "{\"commit_ts\": 7}")));
+        long startNanos = System.nanoTime();
+        try (TidemarkClient singleAttempt = new TidemarkClient(List.of(broker), ClientOptions.NO_RETRIES)) {
+            assertThat(singleAttempt.write("c", WRITE.withTimeoutMs(30_000))).isEqualTo(7);
+        }
+        long elapsedMicros = (System.nanoTime() - startNanos) / 1000;
+        assertThat(getSentDeadlineTs(0) - (1L << 40) - 30_000_000).isBetween(0L, elapsedMicros);
+        assertThat(getSentDeadlineTs(1) - (1L << 41) - 30_000_000).isBetween(0L, elapsedMicros);
+    }
+
+    @Test
+    void writesIdOfUnansweredWriteOnlyAfterItsDeadline() {
+        Reply committed = new Reply(200, "{\"commit_ts\": 7}");
+        replies.addAll(List.of(new Reply(0, ""), committed, committed, committed));
+        assertThatThrownBy(() -> client.write("c", WRITE))
+                .isInstanceOfSatisfying(
+                        TidemarkClientException.class,
+                        failure -> assertThat(failure.getError().commitDeadlineTs())
+                                .isEqualTo(getSentDeadlineTs(0)));
+        WriteRequest delete = WriteRequest.ofDeletes(List.of("a"));
+        client.write("c", WriteRequest.ofDeletes(List.of("b")));
+        client.write("d", delete);
+
+        assertThatThrownBy(() -> client.write("c", delete.withTimeoutMs(1)))
+                .hasMessageStartingWith("unavailable: an earlier write");
+        assertThat(requestBodies).hasSize(3);
+
+        timestamps.addAll(List.of(getSentDeadlineTs(0) - 1, getSentDeadlineTs(0)));
+        assertThat(client.write("c", delete)).isEqualTo(7);
+        assertThat(timestamps).isEmpty();
+    }
+
+    private long getSentDeadlineTs(int requestIndex) {
+        return Json.MAPPER
+                .readTree(requestBodies.get(requestIndex))
+                .required("commit_deadline_ts")
+                .asLong();
     }
 
     @Test
@@ -138,11 +192,14 @@ class TidemarkClientTest {
     void stopsWaitingForStalledBroker() throws IOException {
         ClientOptions options = new ClientOptions(1, Duration.ofSeconds(10), Duration.ofMillis(50), null);
         WriteRequest largeWrite = WriteRequest.ofUpserts(List.of(new Document("a", "x".repeat(15 << 20))))
-                .withTimeoutMs(50);
-        try (ServerSocket stalled = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                .withTimeoutMs(50)
+                .withCommitDeadlineTs(9);
+        try (ServerSocket stalled = new ServerSocket(0, 3, InetAddress.getLoopbackAddress());
                 TidemarkClient stalledClient = new TidemarkClient(
                         List.of(URI.create("http://localhost:" + stalled.getLocalPort())), options)) {
             assertThatThrownBy(() -> stalledClient.write("c", largeWrite)).hasMessageStartingWith("no_response");
+            assertThatThrownBy(() -> stalledClient.write("c", WRITE.withTimeoutMs(50)))
+                    .hasMessageStartingWith("unavailable: the write was not sent");
         }
     }
 
@@ -175,7 +232,8 @@ class TidemarkClientTest {
                 TidemarkClient twoBrokers = new TidemarkClient(
                         List.of(URI.create("http://localhost:" + stalled.getLocalPort()), broker),
                         ClientOptions.NO_RETRIES)) {
-            var _ = CompletableFuture.supplyAsync(() -> twoBrokers.write("c", WRITE.withTimeoutMs(30_000)));
+            var _ = CompletableFuture.supplyAsync(
+                    () -> twoBrokers.write("c", WRITE.withTimeoutMs(30_000).withCommitDeadlineTs(9)));
             try (Socket _ = stalled.accept()) {
                 Thread.sleep(BrokerEndpoint.MAX_SILENCE.multipliedBy(2));
                 for (int count = 0; count < 4; count++) {
@@ -285,6 +343,11 @@ class TidemarkClientTest {
             assertThat(Json.MAPPER.readValue("{\"id\":\"a\",\"text\":\"t\"" + attributes + "}", Document.class))
                     .isEqualTo(new Document("a", "t"));
         }
+    }
+
+    private static Reply createDeadlineRefusal(long latestTs) {
+        ApiError error = new ApiError(ApiError.COMMIT_DEADLINE_PASSED, "latest timestamp " + latestTs, false, null);
+        return new Reply(410, Json.MAPPER.writeValueAsString(Map.of("error", error)));
     }
 
     private static Reply createError(int status, String code) {

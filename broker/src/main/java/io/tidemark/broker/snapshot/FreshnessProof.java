@@ -5,6 +5,7 @@ import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.query.route.TimestampWaiters;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -12,6 +13,8 @@ import java.util.stream.Stream;
 /**
  * Bounds staleness without synchronized clocks. A cut that was proposed after local time t covers every write that was
  * acknowledged before t. A broker that is paused or cut off gets no new proofs, and so refuses by itself.
+ *
+ * <p>The monotonic clock stops while the machine is suspended, so a proof also ages by any change of the wall clock against it.
  */
 public final class FreshnessProof {
     public static final long NO_PROOF = Long.MAX_VALUE;
@@ -22,29 +25,38 @@ public final class FreshnessProof {
 
     private final ControllerClient controller;
     private final Ticker ticker;
+    private final InstantSource wallClock;
     private final TimestampWaiters waiters = new TimestampWaiters();
     private volatile List<Proof> proofs = List.of();
     private volatile long clockOffsetMicros;
     private volatile long runningOffsetMicros;
 
     public FreshnessProof(ControllerClient controller, Ticker ticker) {
+        this(controller, ticker, InstantSource.system());
+    }
+
+    FreshnessProof(ControllerClient controller, Ticker ticker, InstantSource wallClock) {
         this.controller = controller;
         this.ticker = ticker;
+        this.wallClock = wallClock;
         setClock(controller.getView().getLatestCut().getTs());
     }
 
     /** Call it periodically. Requests overlap, so one that is stuck on a failed leader does not delay the next. */
     @SuppressWarnings("FutureReturnValueIgnored") // A failed request only means that no proof is added.
     public void requestProof() {
+        long requestWallMs = wallClock.millis();
         long requestNanos = ticker.read();
-        controller.awaitFreshCut().thenAccept(cutTs -> addProof(new Proof(requestNanos, cutTs)));
+        controller.awaitFreshCut().thenAccept(cutTs -> addProof(new Proof(requestNanos, requestWallMs, cutTs)));
     }
 
     /** Returns the lowest timestamp that is provably fresh for a read that arrived then, or {@link #NO_PROOF}. */
     public long getFreshTs(long arrivalNanos) {
+        long nowNanos = ticker.read();
+        long nowWallMs = wallClock.millis();
         long freshTs = NO_PROOF;
         for (Proof proof : proofs) {
-            if (proof.isValidAt(arrivalNanos)) {
+            if (proof.isValidAt(arrivalNanos, nowNanos, nowWallMs)) {
                 freshTs = Math.min(freshTs, proof.cutTs());
             }
         }
@@ -71,8 +83,11 @@ public final class FreshnessProof {
 
     private synchronized void addProof(Proof proof) {
         long nowNanos = ticker.read();
+        long nowWallMs = wallClock.millis();
         // A read that arrived earlier and loses its proof here uses a newer one, which is stricter.
-        proofs = Stream.concat(proofs.stream().filter(older -> older.isValidAt(nowNanos)), Stream.of(proof))
+        proofs = Stream.concat(
+                        proofs.stream().filter(older -> older.isValidAt(nowNanos, nowNanos, nowWallMs)),
+                        Stream.of(proof))
                 .toList();
         if (nowNanos - proof.requestNanos() < MAX_CLOCK_ROUND_TRIP_NANOS) {
             setClock(proof.cutTs());
@@ -90,9 +105,12 @@ public final class FreshnessProof {
         return TimeUnit.NANOSECONDS.toMicros(ticker.read());
     }
 
-    private record Proof(long requestNanos, long cutTs) {
-        boolean isValidAt(long arrivalNanos) {
-            return arrivalNanos - requestNanos < MAX_STALENESS_NANOS;
+    private record Proof(long requestNanos, long requestWallMs, long cutTs) {
+        /** A proof that was requested after the arrival needs no clock, so a wall clock costs a read at most one refresh. */
+        boolean isValidAt(long arrivalNanos, long nowNanos, long nowWallMs) {
+            long ageNanos = arrivalNanos - requestNanos;
+            long stepMs = nowWallMs - requestWallMs - TimeUnit.NANOSECONDS.toMillis(nowNanos - requestNanos);
+            return ageNanos < 0 || TimeUnit.MILLISECONDS.toNanos(Math.abs(stepMs)) < MAX_STALENESS_NANOS - ageNanos;
         }
     }
 }

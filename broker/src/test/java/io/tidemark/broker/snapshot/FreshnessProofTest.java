@@ -4,20 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import io.tidemark.testsupport.FakeController;
+import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FreshnessProofTest {
     private long nowNanos;
     private long nanosPerRead;
+    private long wallClockOffsetSeconds;
     private final FakeController controller = new FakeController(8, 1_000_000_000_000L);
-    private final FreshnessProof proof = new FreshnessProof(controller, new Ticker() {
-        @Override
-        public long read() {
-            nowNanos += nanosPerRead;
-            return nowNanos;
-        }
-    });
+    private final FreshnessProof proof = new FreshnessProof(
+            controller,
+            new Ticker() {
+                @Override
+                public long read() {
+                    nowNanos += nanosPerRead;
+                    return nowNanos;
+                }
+            },
+            () -> Instant.ofEpochSecond(wallClockOffsetSeconds, nowNanos));
 
     @Test
     void requiresTheOldestCutThatWasRequestedWithinTheBound() {
@@ -40,6 +47,31 @@ class FreshnessProofTest {
         proof.requestProof();
 
         assertThat(proof.getFreshTs(nowNanos)).isEqualTo(FreshnessProof.NO_PROOF);
+    }
+
+    /** During a suspension, only the wall clock advances. A step back can hide one. */
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3_600, -3_600, 100_000_000_000L, -100_000_000_000L})
+    void wallClockStepExpiresOnlyTheEarlierProofs(long stepSeconds) {
+        proof.requestProof();
+        nowNanos++;
+        wallClockOffsetSeconds = stepSeconds;
+        long writeTs = controller.advanceTimestamp(1);
+
+        assertThat(proof.getFreshTs(nowNanos)).isEqualTo(FreshnessProof.NO_PROOF);
+        proof.requestProof();
+        nowNanos += TimeUnit.SECONDS.toNanos(1);
+        assertThat(proof.getFreshTs(nowNanos)).isEqualTo(writeTs);
+    }
+
+    @Test
+    void proofThatIsRequestedAfterTheArrivalHoldsAtAnyWallClock() {
+        long arrivalNanos = nowNanos++;
+        long writeTs = controller.advanceTimestamp(1);
+        proof.requestProof();
+        wallClockOffsetSeconds = 3_600;
+
+        assertThat(proof.getFreshTs(arrivalNanos)).isEqualTo(writeTs);
     }
 
     @Test

@@ -31,9 +31,9 @@ class SearchOptionsTest extends BrokerFixture {
                 .requireSuccess()
                 .get("hits");
 
-        assertThat(hits.findValuesAsString("id")).containsExactly("a", "b");
+        assertThat(hits.findValuesAsString("id")).containsExactly("a");
         assertThat(hits.get(0).get("score").floatValue()).isEqualTo((float) (2.5 / 61));
-        assertThat(hits.get(1).get("score").floatValue()).isZero();
+        assertThat(hits.get(0).at("/vector/rank").asInt()).isEqualTo(2);
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.tidemark.client.Document;
 import io.tidemark.client.Filter;
 import io.tidemark.client.HighlightOptions;
 import io.tidemark.client.Hit;
+import io.tidemark.client.LaneWeights;
 import io.tidemark.client.MatchMode;
 import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
@@ -151,6 +152,37 @@ class SearchSemanticsTest {
                                 .withRankWindow(1))
                         .windowExhausted())
                 .isTrue();
+    }
+
+    @Test
+    void laneOfWeightZeroAddsNoHit() {
+        writeDocuments(IntStream.range(0, 5)
+                .mapToObj(index -> new Document("t" + index, index == 2 ? "invoice" : "kettle"))
+                .toList());
+
+        SearchResponse response =
+                sendSearch(SearchRequest.of("invoice").withRankWindow(3).withWeights(new LaneWeights(1, 0)));
+
+        assertThat(listIds(response)).containsExactly("t2");
+        assertThat(response.windowExhausted()).isFalse();
+    }
+
+    @Test
+    void listingWithoutTermsPagesThroughAllMatches() {
+        List<String> ids = IntStream.range(100, 350).mapToObj(id -> "t" + id).toList();
+        client.createCollection(collection + "-vectors", CollectionSettings.DEFAULT.withVectorDimensions(2));
+
+        for (String name : List.of(collection, collection + "-vectors")) {
+            collection = name;
+            writeDocuments(ids.stream().map(id -> new Document(id, "kettle")).toList());
+            for (String query : List.of("", " ? ", "-spam")) {
+                assertThat(listAllIds(SearchRequest.of(query)
+                                .withExclusions(true)
+                                .withMatch(MatchMode.FILTER)
+                                .withLimit(50)))
+                        .isEqualTo(ids);
+            }
+        }
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.Statistics;
+import io.tidemark.api.proto.TextConditions.Match;
 import io.tidemark.broker.query.QuerySyntax;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -25,8 +26,10 @@ final class CursorCodec {
     /** The plain format with the last hit as a serialized message in place of its id; for the other types of sort key. */
     private static final byte MESSAGE_FORMAT = 3;
 
-    /** Set in the format byte of every cursor that a release after 0.4.0 issues. */
-    private static final int REVISION_FLAG = 0x10;
+    /** The high bits of the format byte: 0 through release 0.4.0, and 1 in 0.5.0. */
+    private static final int REVISION = 2;
+
+    private static final int FORMAT_BIT_COUNT = 4;
 
     private static final int FIXED_BYTES = 1 + 7 * Long.BYTES + Integer.BYTES + Float.BYTES;
     private static final int SIGNATURE_BYTES = 16;
@@ -107,7 +110,7 @@ final class CursorCodec {
                         + (hasSortValue ? Long.BYTES : 0)
                         + tail.size()
                         + SIGNATURE_BYTES)
-                .put((byte) (format | REVISION_FLAG))
+                .put((byte) (format | (REVISION << FORMAT_BIT_COUNT)))
                 .putLong(cursor.collectionId())
                 .putLong(cursor.snapshotTs())
                 .putLong(cursor.manifestVersion())
@@ -126,14 +129,21 @@ final class CursorCodec {
         return ENCODER.encodeToString(buffer.array());
     }
 
-    /** Sorting and prefixes changed in release 0.4.0, whose cursors look like those of 0.3.0, and phrases in 0.5.0. */
+    /** Returns the revision in which the hits of {@code request} last changed. */
+    private static int getMinRevision(SearchRequest request) {
+        QuerySyntax syntax = request.syntax();
+        boolean hasPhrases = syntax.hasPhrases() || syntax.hasExclusions();
+        boolean hasZeroWeight =
+                request.weights().keyword() == 0 || request.weights().vector() == 0;
+        if (request.mode() == SearchMode.HYBRID && (hasPhrases || hasZeroWeight || syntax.match() != Match.ANY)) {
+            return 2;
+        }
+        return hasPhrases || syntax.hasPrefix() || request.sort() != null ? 1 : 0;
+    }
+
     Cursor decodeCursor(String token, SearchRequest request) {
         Cursor cursor = decodeCursor(token);
-        if ((request.sort() != null
-                        || request.syntax().hasPrefix()
-                        || request.syntax().hasPhrases()
-                        || request.syntax().hasExclusions())
-                && (Base64.getUrlDecoder().decode(token)[0] & REVISION_FLAG) == 0) {
+        if ((Base64.getUrlDecoder().decode(token)[0] >> FORMAT_BIT_COUNT) < getMinRevision(request)) {
             throw Cursor.createExpiryFailure("an earlier release issued it, and may have ordered the hits differently");
         }
         return cursor;
@@ -170,7 +180,7 @@ final class CursorCodec {
     }
 
     private static byte readFormat(byte[] bytes) {
-        return (byte) (bytes[0] & ~REVISION_FLAG);
+        return (byte) (bytes[0] & ((1 << FORMAT_BIT_COUNT) - 1));
     }
 
     private static SearchAfter readLastHit(ByteBuffer buffer, byte format) {

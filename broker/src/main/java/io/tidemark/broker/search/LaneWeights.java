@@ -2,12 +2,16 @@ package io.tidemark.broker.search;
 
 import org.jspecify.annotations.Nullable;
 
-/** The numerators of reciprocal rank fusion. A weight scales a lane's ranks and never changes how the lane runs. */
+/** The numerators of reciprocal rank fusion. A lane of weight 0 still runs and reports its ranks, but adds no hit. */
 public record LaneWeights(double keyword, double vector) {
     static final LaneWeights EQUAL = new LaneWeights(1, 1);
 
     /** The built-in embedding is a stand-in for a model, so it only reorders near ties. See journal/default-weights.md. */
     private static final LaneWeights BUILT_IN_EMBEDDING = new LaneWeights(1, 0.02);
+
+    boolean hasWeightedLane(RankedHit hit) {
+        return (hit.keyword() != null && keyword > 0) || (hit.vector() != null && vector > 0);
+    }
 
     /** The weights that a request names. A null lane keeps its default. */
     public record Overrides(

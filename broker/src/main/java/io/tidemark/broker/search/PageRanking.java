@@ -109,9 +109,12 @@ record PageRanking(
             Cursor next = position.advancePosition(hits.size(), digest, statistics, SearchAfter.getDefaultInstance());
             return new PageRanking(hits, statistics, keywordRanking.counts(), unknownFields, next, false);
         }
-        boolean isWindowExhausted = (keywordHits.size() == window
+        boolean isWindowExhausted = (request.weights().keyword() > 0
+                        && keywordHits.size() == window
                         && hasUnrankedMatch(read, request, Lane.KEYWORD, ranked, statistics))
-                || (vectorHits.size() == window && hasUnrankedMatch(read, request, Lane.VECTOR, ranked, statistics));
+                || (request.weights().vector() > 0
+                        && vectorHits.size() == window
+                        && hasUnrankedMatch(read, request, Lane.VECTOR, ranked, statistics));
         return new PageRanking(hits, statistics, keywordRanking.counts(), unknownFields, null, isWindowExhausted);
     }
 

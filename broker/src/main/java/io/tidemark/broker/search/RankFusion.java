@@ -47,6 +47,7 @@ final class RankFusion {
                     new RankedHit(
                             hit.id(), hit.commitTs(), score, keywordHit.keyword(), new LaneRank(rank, hit.score())));
         }
+        fused.removeIf(hit -> !weights.hasWeightedLane(hit));
         fused.sort(Scored::compareRanks);
         return fused;
     }

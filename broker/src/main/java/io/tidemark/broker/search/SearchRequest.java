@@ -6,6 +6,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Sort;
+import io.tidemark.api.proto.TextConditions.Match;
 import io.tidemark.broker.catalog.ClientVectors;
 import io.tidemark.broker.query.ParsedQuery;
 import io.tidemark.broker.query.QuerySyntax;
@@ -46,24 +47,27 @@ public record SearchRequest(
         return parsedQuery.terms();
     }
 
-    /** Checks this search against the collection's settings, and returns it in the collection's tokens. */
+    /**
+     * Checks this search against the collection's settings, and returns it in the collection's tokens. A listing, which has
+     * neither terms nor a vector to rank by, becomes a keyword search, so that no rank window ends it.
+     */
     public SearchRequest bindCollection(Collection collection) {
+        ParsedQuery boundQuery = parsedQuery.applyAnalyzer(collection.getAnalyzer());
+        boolean isListing = syntax.match() == Match.FILTER && boundQuery.terms().isEmpty() && vector.isEmpty();
+        SearchMode boundMode = isListing ? SearchMode.KEYWORD : mode;
         if (!vector.isEmpty()) {
             ClientVectors.checkLength("vector", vector, collection);
-        } else if (collection.getVectorDimensionCount() > 0 && mode != SearchMode.KEYWORD) {
+        } else if (collection.getVectorDimensionCount() > 0 && boundMode != SearchMode.KEYWORD) {
             throw new TidemarkException(
                     ErrorCode.INVALID_REQUEST,
                     "'vector' is required, because collection '" + collection.getName() + "' has vector_dimensions "
                             + collection.getVectorDimensionCount() + "; pass it, or set 'mode' to keyword");
         }
-        if (collection.getAnalyzer() == parsedQuery.analyzer()) {
-            return this;
-        }
         return new SearchRequest(
-                parsedQuery.applyAnalyzer(collection.getAnalyzer()),
+                boundQuery,
                 syntax,
                 vector,
-                mode,
+                boundMode,
                 filter,
                 sort,
                 weights,

@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The exact answer to one request at one snapshot, without highlights. One thread uses an instance. */
@@ -31,6 +30,7 @@ public final class ReferenceSearch {
     private static final double EMBEDDING_WEIGHT = 0.02;
 
     private final SearchRequest request;
+    private final SearchMode mode;
     private final ReferenceQuery query;
     private final VersionTable.Snapshot snapshot;
     private final DocumentConditions conditions;
@@ -43,10 +43,12 @@ public final class ReferenceSearch {
             Map<String, Integer> tokenIds,
             @Nullable QueryStatistics externalStatistics) {
         this.request = request;
+        boolean isListing = request.match() == MatchMode.FILTER && query.terms().isEmpty() && request.vector() == null;
+        mode = isListing ? SearchMode.KEYWORD : request.mode();
         this.query = query;
         this.snapshot = snapshot;
         conditions = new DocumentConditions(snapshot, tokenIds, query, request.filter());
-        if (request.mode() != SearchMode.VECTOR) {
+        if (mode != SearchMode.VECTOR) {
             KeywordScorer scorer = new KeywordScorer(
                     snapshot,
                     tokenIds,
@@ -57,11 +59,10 @@ public final class ReferenceSearch {
 
             lanes.put(SearchMode.KEYWORD, new LaneScores(snapshot, conditions, scorer, request.explain()));
         }
-        if (request.mode() != SearchMode.KEYWORD) {
+        if (mode != SearchMode.KEYWORD) {
             // A hybrid query without terms has no hits: its embedding, which is zero, replaces the client's vector.
-            boolean hasNoHits = request.mode() == SearchMode.HYBRID
-                    && query.terms().isEmpty()
-                    && request.match() != MatchMode.FILTER;
+            boolean hasNoHits =
+                    mode == SearchMode.HYBRID && query.terms().isEmpty() && request.match() != MatchMode.FILTER;
             VectorScorer scorer = new VectorScorer(snapshot, query, hasNoHits ? null : request.vector());
             lanes.put(SearchMode.VECTOR, new LaneScores(snapshot, conditions, scorer, request.explain()));
         }
@@ -69,12 +70,13 @@ public final class ReferenceSearch {
 
     /** Returns the first {@code hitCount} hits of the concatenated pages, or all if there are fewer. */
     public List<Hit> listHits(int hitCount) {
-        if (request.mode() != SearchMode.HYBRID) {
-            return listLaneHits(request.mode(), hitCount);
+        if (mode != SearchMode.HYBRID) {
+            return listLaneHits(mode, hitCount);
         }
         Map<Integer, Integer> keywordRanks = rankLane(SearchMode.KEYWORD, getRankWindow());
         Map<Integer, Integer> vectorRanks = rankLane(SearchMode.VECTOR, getRankWindow());
-        return Stream.concat(keywordRanks.keySet().stream(), vectorRanks.keySet().stream())
+        return listWeightedLanes().stream()
+                .flatMap(lane -> (lane == SearchMode.KEYWORD ? keywordRanks : vectorRanks).keySet().stream())
                 .distinct()
                 .filter(this::satisfiesConditions)
                 .map(index -> createHit(index, keywordRanks.get(index), vectorRanks.get(index)))
@@ -83,9 +85,10 @@ public final class ReferenceSearch {
                 .toList();
     }
 
-    /** Counts the documents that match in any lane of the request and violate no condition, whatever their rank. */
+    /** Counts the documents that match in any lane of a weight above 0 and violate no condition, whatever their rank. */
     public int countMatches() {
-        List<LaneScores> scores = List.copyOf(lanes.values());
+        List<LaneScores> scores =
+                listWeightedLanes().stream().map(this::getLane).toList();
         return (int) conditions
                 .streamFilterMatches()
                 .filter(index ->
@@ -114,6 +117,17 @@ public final class ReferenceSearch {
                             limit));
         }
         return facets;
+    }
+
+    SearchMode getMode() {
+        return mode;
+    }
+
+    /** Returns the lanes that can add a hit. */
+    List<SearchMode> listWeightedLanes() {
+        return lanes.keySet().stream()
+                .filter(lane -> mode != SearchMode.HYBRID || getWeight(lane) > 0)
+                .toList();
     }
 
     ReferenceQuery getQuery() {
@@ -198,14 +212,17 @@ public final class ReferenceSearch {
     }
 
     private float computeScore(Hit.@Nullable LaneEntry keyword, Hit.@Nullable LaneEntry vector) {
-        if (request.mode() != SearchMode.HYBRID) {
+        if (mode != SearchMode.HYBRID) {
             return keyword != null ? keyword.score() : vector != null ? vector.score() : Float.NaN;
         }
+        return (float) ((keyword == null ? 0 : getWeight(SearchMode.KEYWORD) / (FUSION_CONSTANT + keyword.rank()))
+                + (vector == null ? 0 : getWeight(SearchMode.VECTOR) / (FUSION_CONSTANT + vector.rank())));
+    }
+
+    private double getWeight(SearchMode lane) {
         LaneWeights weights = Objects.requireNonNullElse(request.weights(), new LaneWeights(null, null));
-        double keywordWeight = Objects.requireNonNullElse(weights.keyword(), 1.0);
-        double vectorWeight =
-                Objects.requireNonNullElse(weights.vector(), request.vector() == null ? EMBEDDING_WEIGHT : 1.0);
-        return (float) ((keyword == null ? 0 : keywordWeight / (FUSION_CONSTANT + keyword.rank()))
-                + (vector == null ? 0 : vectorWeight / (FUSION_CONSTANT + vector.rank())));
+        return lane == SearchMode.KEYWORD
+                ? Objects.requireNonNullElse(weights.keyword(), 1.0)
+                : Objects.requireNonNullElse(weights.vector(), request.vector() == null ? EMBEDDING_WEIGHT : 1.0);
     }
 }

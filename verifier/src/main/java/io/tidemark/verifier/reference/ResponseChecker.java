@@ -56,7 +56,7 @@ public final class ResponseChecker {
             ReferenceCollection collection, SearchRequest request, List<SearchResponse> pages) {
         ResponseChecker checker = new ResponseChecker(collection, request, pages);
         checker.checkPageStructure();
-        if (request.exact() || request.mode() == SearchMode.KEYWORD) {
+        if (request.exact() || checker.expected.getMode() == SearchMode.KEYWORD) {
             checker.checkExactHits();
         } else {
             checker.checkApproximateHits();
@@ -191,7 +191,7 @@ public final class ResponseChecker {
     }
 
     private void checkApproximateHits() {
-        boolean isHybrid = request.mode() == SearchMode.HYBRID;
+        boolean isHybrid = expected.getMode() == SearchMode.HYBRID;
         if (!hits.equals(hits.stream().sorted(ReferenceSearch.HIT_ORDER).toList())) {
             addViolation("hits are out of order");
         }
@@ -205,6 +205,9 @@ public final class ResponseChecker {
                 isHybrid ? expected.listLaneHits(SearchMode.KEYWORD, expected.getRankWindow()) : List.of();
         checkHitContents(keywordHits);
         checkVectorRanks(isHybrid ? expected.getRankWindow() : hits.size());
+        if (!expected.listWeightedLanes().contains(SearchMode.KEYWORD)) {
+            return;
+        }
         for (Hit keywordHit : keywordHits) {
             // Its keyword rank alone is a lower bound on its fused score, whatever the vector lane missed.
 
@@ -229,8 +232,9 @@ public final class ResponseChecker {
                     vector == null ? null : vector.rank());
             if (exact == null || exact.commitTs() != hit.commitTs()) {
                 addViolation(describeHit(hit) + " is not the live version, or violates a condition");
-            } else if (hit.keyword() == null && vector == null) {
-                addViolation(describeHit(hit) + " has no lane entry");
+            } else if (expected.listWeightedLanes().stream()
+                    .allMatch(lane -> (lane == SearchMode.KEYWORD ? hit.keyword() : vector) == null)) {
+                addViolation(describeHit(hit) + " has no lane entry with a weight above 0");
             } else if (!Objects.equals(vector, exact.vector())) {
                 addViolation(
                         describeHit(hit) + " has a wrong vector score or fails the filter, expected " + exact.vector());

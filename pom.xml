@@ -24,11 +24,12 @@
     <module>indexer</module>
     <module>reader</module>
     <module>broker</module>
+    <module>server</module>
     <module>clients/java</module>
     <module>verifier</module>
+    <module>cli</module>
     <module>benchmarks</module>
     <module>benchmarks/peers</module>
-    <module>cli</module>
     <module>cluster-tests</module>
   </modules>
 

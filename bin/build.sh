@@ -4,6 +4,10 @@ is_built() {
   [[ -f $1 && -z $(find "$project_directory"/{.,*,*/*}/pom.xml "$project_directory"/{*,*/*}/src/main -newer "$1" -print -quit) ]]
 }
 
+print_classpath() {
+  echo "$project_directory/$1/target/tidemark-${1##*/}.jar:$(<"$project_directory/$1/target/classpath.txt")"
+}
+
 # Builds the module in directory $1 if a source file is newer than its last build, and prints its list of jars.
 build_classpath() {
   local classpath_file=$project_directory/$1/target/classpath.txt
@@ -21,5 +25,5 @@ build_classpath() {
       fi
     ) 9>"$project_directory/target/build.lock" || return
   fi
-  echo "$project_directory/$1/target/tidemark-${1##*/}.jar:$(<"$classpath_file")"
+  print_classpath "$1"
 }

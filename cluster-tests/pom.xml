@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-cli</artifactId>
+      <artifactId>tidemark-benchmarks</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

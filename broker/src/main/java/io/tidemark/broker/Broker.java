@@ -8,17 +8,20 @@ import io.tidemark.api.log.LogClient;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.broker.admission.AdmissionController;
 import io.tidemark.broker.admission.SharedResultQuota;
+import io.tidemark.broker.api.admin.AdminRoutes;
+import io.tidemark.broker.api.admin.CollectionRoutes;
+import io.tidemark.broker.api.admin.PinRoutes;
+import io.tidemark.broker.api.search.SearchRoutes;
+import io.tidemark.broker.api.write.WriteRoutes;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.catalog.PinService;
 import io.tidemark.broker.console.ConsoleRoutes;
-import io.tidemark.broker.http.AdminRoutes;
 import io.tidemark.broker.http.Authenticator;
 import io.tidemark.broker.http.BrokerMetrics;
-import io.tidemark.broker.http.CollectionRoutes;
 import io.tidemark.broker.http.ContentRoute;
 import io.tidemark.broker.http.Endpoint;
 import io.tidemark.broker.http.HttpServer;
-import io.tidemark.broker.http.PinRoutes;
+import io.tidemark.broker.http.JsonRoute;
 import io.tidemark.broker.http.PrivateListener;
 import io.tidemark.broker.search.DocumentService;
 import io.tidemark.broker.search.ReadOpener;
@@ -114,7 +117,7 @@ public final class Broker implements AutoCloseable {
                 scheduler::isShutdown,
                 () -> new PrivateListener(
                         credentials,
-                        new CollectionRoutes(view, collections, emptyWrites, searches, documents).listRoutes(),
+                        listCollectionRoutes(view, collections, emptyWrites, searches, documents),
                         new BrokerMetrics(controller, tree, rounds, admission, freshness, credentials)));
         ReadPathWarmUp readPathWarmUp = new ReadPathWarmUp(
                 emptySearchCount, readers, () -> startEmptyListener(controller, credentials, selector, emptyWrites));
@@ -125,13 +128,8 @@ public final class Broker implements AutoCloseable {
                 warmUp::isNeeded,
                 warmUp::startRequests,
                 readPathWarmUp::startRequests);
-        List<Endpoint> routes = new ArrayList<>(new CollectionRoutes(
-                        view,
-                        collections,
-                        new WriteService(view, log, collections, readers, admission),
-                        searches,
-                        documents)
-                .listRoutes());
+        List<Endpoint> routes = new ArrayList<>(listCollectionRoutes(
+                view, collections, new WriteService(view, log, collections, readers, admission), searches, documents));
         routes.addAll(new AdminRoutes(controller, readers, readiness::checkReady).listRoutes());
         routes.addAll(new PinRoutes(new PinService(controller)).listRoutes());
         routes.add(ContentRoute.forResource(
@@ -163,9 +161,20 @@ public final class Broker implements AutoCloseable {
         SearchService searches = new SearchService(view, opener, freshness, Duration.ZERO);
         return new PrivateListener(
                 credentials,
-                new CollectionRoutes(view, collections, writes, searches, new DocumentService(view, opener))
-                        .listRoutes(),
+                listCollectionRoutes(view, collections, writes, searches, new DocumentService(view, opener)),
                 privateMetrics);
+    }
+
+    private static List<JsonRoute> listCollectionRoutes(
+            ClusterView view,
+            CollectionService collections,
+            WriteService writes,
+            SearchService searches,
+            DocumentService documents) {
+        List<JsonRoute> routes = new ArrayList<>(new CollectionRoutes(view, collections, documents).listRoutes());
+        routes.addAll(new WriteRoutes(view, collections, writes, documents).listRoutes());
+        routes.addAll(new SearchRoutes(searches, documents).listRoutes());
+        return routes;
     }
 
     /** Returns once the HTTP port is open; {@code /readyz} tells when searches can succeed. */

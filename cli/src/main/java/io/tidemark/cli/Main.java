@@ -1,17 +1,16 @@
 package io.tidemark.cli;
 
-import io.tidemark.benchmarks.BenchCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
-import io.tidemark.cli.node.CredentialsCommand;
-import io.tidemark.cli.node.ExcludeMemberCommand;
-import io.tidemark.cli.node.NodeCommand;
 import io.tidemark.client.TidemarkClientException;
-import io.tidemark.verifier.VerifyCommand;
+import io.tidemark.server.CredentialsCommand;
+import io.tidemark.server.ExcludeMemberCommand;
+import io.tidemark.server.NodeCommand;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -41,9 +40,7 @@ public final class Main {
             SetReplicasCommand.class,
             SetLogShardsCommand.class,
             ReplaceMemberCommand.class,
-            ExcludeMemberCommand.class,
-            BenchCommand.class,
-            VerifyCommand.class);
+            ExcludeMemberCommand.class);
 
     static final class VersionProvider implements CommandLine.IVersionProvider {
         @Override
@@ -61,12 +58,14 @@ public final class Main {
     }
 
     /** Registers only the subcommand {@code name} if there is one, because reflection on the others delays start-up. */
-    public static CommandLine createCommandLine(String name) {
-        List<Class<?>> named = SUBCOMMANDS.stream()
+    public static CommandLine createCommandLine(String name, Class<?>... extraSubcommands) {
+        List<Class<?>> subcommands =
+                Stream.concat(SUBCOMMANDS.stream(), Stream.of(extraSubcommands)).toList();
+        List<Class<?>> named = subcommands.stream()
                 .filter(type -> type.getAnnotation(Command.class).name().equals(name))
                 .toList();
         CommandLine commandLine = new CommandLine(new Main());
-        (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
+        (named.isEmpty() ? subcommands : named).forEach(commandLine::addSubcommand);
         return commandLine
                 // A query may start with '@'.
                 .setExpandAtFiles(false)

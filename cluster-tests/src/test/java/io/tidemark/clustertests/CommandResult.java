@@ -2,7 +2,7 @@ package io.tidemark.clustertests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cli.Main;
+import io.tidemark.benchmarks.ToolsMain;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.URI;
@@ -16,7 +16,7 @@ record CommandResult(int exitStatus, String output, String errors) {
         command.addAll(List.of(arguments));
         StringWriter output = new StringWriter();
         StringWriter errors = new StringWriter();
-        int exitStatus = Main.createCommandLine(name)
+        int exitStatus = ToolsMain.createCommandLine(name)
                 .setOut(new PrintWriter(output, true))
                 .setErr(new PrintWriter(errors, true))
                 .execute(command.toArray(String[]::new));

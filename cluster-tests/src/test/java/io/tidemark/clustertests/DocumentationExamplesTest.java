@@ -3,7 +3,7 @@ package io.tidemark.clustertests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
-import io.tidemark.cli.Main;
+import io.tidemark.benchmarks.ToolsMain;
 import io.tidemark.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -144,8 +144,8 @@ class DocumentationExamplesTest {
         Path launcher = Files.createDirectories(directory.resolve("bin")).resolve("tidemark");
         Files.writeString(
                 launcher,
-                "#!/bin/sh\nexec \"$JAVA_HOME/bin/java\" --add-modules=jdk.incubator.vector " + Main.class.getName()
-                        + " \"$@\"\n");
+                "#!/bin/sh\nexec \"$JAVA_HOME/bin/java\" --add-modules=jdk.incubator.vector "
+                        + ToolsMain.class.getName() + " \"$@\"\n");
         assertThat(launcher.toFile().setExecutable(true)).isTrue();
         ProcessBuilder builder = new ProcessBuilder("bash", "-c", PRELUDE + script)
                 .directory(directory.toFile())

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import io.tidemark.benchmarks.ToolsMain;
 import io.tidemark.benchmarks.cluster.ClusterNode;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
-import io.tidemark.cli.Main;
 import io.tidemark.client.Document;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.TidemarkClient;
@@ -99,7 +99,7 @@ class MemberReplacementTest {
                 .contains("not the address of a running controller or log node");
 
         cluster.restartNode("log-1");
-        waitUntil(() -> assertThat(Main.createCommandLine("exclude-member")
+        waitUntil(() -> assertThat(ToolsMain.createCommandLine("exclude-member")
                         .execute(
                                 "exclude-member",
                                 "--node=" + getAddress("log-1"),

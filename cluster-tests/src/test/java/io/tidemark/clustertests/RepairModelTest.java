@@ -25,7 +25,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
-import io.tidemark.indexer.CatalogBackups;
+import io.tidemark.indexer.checkpoint.CatalogBackups;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -9,7 +9,7 @@ import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
-import io.tidemark.indexer.CatalogBackups;
+import io.tidemark.indexer.checkpoint.CatalogBackups;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;

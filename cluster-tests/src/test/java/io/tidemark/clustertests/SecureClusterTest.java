@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.cli.cluster.LocalCluster;
-import io.tidemark.cli.node.CredentialsCommand;
-import io.tidemark.cli.node.ExcludeMemberCommand;
-import io.tidemark.cli.node.NodeCommand;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.security.NodeCredentials;
+import io.tidemark.server.CredentialsCommand;
+import io.tidemark.server.ExcludeMemberCommand;
+import io.tidemark.server.NodeCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

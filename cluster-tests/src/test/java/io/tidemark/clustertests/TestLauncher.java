@@ -2,8 +2,8 @@ package io.tidemark.clustertests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.benchmarks.ToolsMain;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
-import io.tidemark.cli.Main;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +37,7 @@ public final class TestLauncher {
                                 Path.of(System.getProperty("java.home"), "bin", "java"),
                                 Path.of("../bin/server.options").toAbsolutePath(),
                                 System.getProperty("java.class.path"),
-                                Main.class.getName()));
+                                ToolsMain.class.getName()));
         assertThat(launcher.toFile().setExecutable(true)).isTrue();
         return launcher;
     }

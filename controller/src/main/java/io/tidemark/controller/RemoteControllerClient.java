@@ -17,7 +17,7 @@ import io.tidemark.controller.client.ClientProtocol;
 import io.tidemark.controller.proto.IdentifiedCommand;
 import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
-import io.tidemark.controller.state.StoredFormat;
+import io.tidemark.controller.sequencer.StoredFormat;
 import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeContext;
 import java.io.IOException;

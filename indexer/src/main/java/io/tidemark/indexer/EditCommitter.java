@@ -6,6 +6,7 @@ import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.EditManifests;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.indexer.task.Task;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;

@@ -3,6 +3,16 @@ package io.tidemark.indexer;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
+import io.tidemark.indexer.flush.FlushMonitor;
+import io.tidemark.indexer.flush.FlushProbe;
+import io.tidemark.indexer.gc.GarbageCollector;
+import io.tidemark.indexer.gc.StoreInventory;
+import io.tidemark.indexer.merge.SegmentPublisher;
+import io.tidemark.indexer.repair.PartitionRepairer;
+import io.tidemark.indexer.repair.StoreScrubber;
+import io.tidemark.indexer.store.SegmentCache;
+import io.tidemark.indexer.task.DeferrableWorkShare;
+import io.tidemark.indexer.task.Task;
 import io.tidemark.integrity.CacheUploader;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.EventLoop;
@@ -32,7 +42,8 @@ public final class Indexer implements AutoCloseable {
     private final StoreScrubber scrubber;
     private final CacheUploader uploader;
 
-    Indexer(NodeConfig config, ControllerClient controller, LogClient log, ObjectStore store, long maxBufferBytes) {
+    public Indexer(
+            NodeConfig config, ControllerClient controller, LogClient log, ObjectStore store, long maxBufferBytes) {
         Path cacheDirectory = config.dataDirectory().resolve("indexer");
         ClusterView view = controller.getView();
         VerifiedStore verifiedStore = new VerifiedStore(store, controller);
@@ -70,7 +81,7 @@ public final class Indexer implements AutoCloseable {
         return new Indexer(context.getConfig(), controller, log, store, maxBufferBytes).startThreads();
     }
 
-    Indexer startThreads() {
+    public Indexer startThreads() {
         coordinator.start();
         garbageCollector.start();
         inventory.start();

@@ -4,6 +4,7 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ErasurePlans;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.NodeReport;
+import io.tidemark.indexer.task.Task;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

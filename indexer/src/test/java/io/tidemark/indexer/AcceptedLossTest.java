@@ -19,6 +19,7 @@ import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentWriter;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.indexer.store.SegmentCache;
 import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;

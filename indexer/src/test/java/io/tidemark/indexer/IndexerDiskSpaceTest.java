@@ -10,6 +10,7 @@ import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.indexer.task.TaskDiskBudget;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;

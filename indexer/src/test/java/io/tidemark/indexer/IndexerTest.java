@@ -9,6 +9,7 @@ import io.tidemark.api.proto.Command;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.FakeController;

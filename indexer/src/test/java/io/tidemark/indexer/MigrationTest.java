@@ -18,6 +18,7 @@ import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.index.migration.LegacySegments;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.indexer.store.ObjectKeys;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** A fake controller whose manifests, damage records and garbage come from the real state machine. */
-final class StateMachineController extends FakeController {
+public final class StateMachineController extends FakeController {
     /** While this is large, no history segment expires and no replaced object becomes garbage. */
     volatile long snapshotRetentionMicros = Integer.MAX_VALUE;
 
@@ -33,7 +33,7 @@ final class StateMachineController extends FakeController {
 
     private final ControllerState state;
 
-    StateMachineController(int partitionCount) {
+    public StateMachineController(int partitionCount) {
         super(partitionCount, FakeCluster.START_TS);
         state = ControllerState.createCluster(
                 Genesis.newBuilder().setPartitionCount(partitionCount).build());

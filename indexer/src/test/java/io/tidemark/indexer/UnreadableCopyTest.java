@@ -11,6 +11,7 @@ import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.indexer.store.SegmentCache;
 import io.tidemark.integrity.CacheUploader;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.testsupport.ExpectedFailure;

@@ -5,7 +5,7 @@ import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.broker.json.WriteParser;
+import io.tidemark.broker.api.write.WriteParser;
 import io.tidemark.client.Document;
 import io.tidemark.client.Json;
 import io.tidemark.client.WriteRequest;

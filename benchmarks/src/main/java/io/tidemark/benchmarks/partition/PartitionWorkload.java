@@ -7,7 +7,7 @@ import io.tidemark.benchmarks.replay.QueryLabels;
 import io.tidemark.benchmarks.workload.Tenant;
 import io.tidemark.benchmarks.workload.TextModel;
 import io.tidemark.benchmarks.workload.Workload.QueryLine;
-import io.tidemark.broker.json.ReadParser;
+import io.tidemark.broker.api.search.ReadParser;
 import io.tidemark.broker.search.SearchRequest;
 import io.tidemark.client.Document;
 import io.tidemark.client.Json;

@@ -1,7 +1,7 @@
 package io.tidemark.benchmarks.rounds;
 
 import com.google.common.collect.Lists;
-import io.tidemark.broker.json.ReadParser;
+import io.tidemark.broker.api.search.ReadParser;
 import io.tidemark.broker.search.SearchRequest;
 import io.tidemark.client.Json;
 import java.io.IOException;

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /** Finds the API key of a request. One thread reloads the keys while any number authenticate. */
 public final class Authenticator {
     /** The caller of a broker that has no credentials. */
-    static final ApiKey LOOPBACK_KEY =
+    public static final ApiKey LOOPBACK_KEY =
             new ApiKey("loopback", Access.ADMIN, List.of(ApiKey.ALL_COLLECTIONS), "0".repeat(64));
     /** The caller of a route that needs no key. */
     static final ApiKey ANONYMOUS_KEY =

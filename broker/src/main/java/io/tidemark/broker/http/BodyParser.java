@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
  * Parses a body and reserves the heap of its objects, which can be 30 times its size. A request never waits for that memory
  * in parsed form: it is discarded, and parsed again once the memory is reserved.
  */
-record BodyParser<R>(
+public record BodyParser<R>(
         Function<byte[], R> parser, ToLongFunction<R> sizeEstimator, Function<R, Deadline> deadlineFactory) {
     /** Runs a task on a thread that suits the size of the body. */
-    interface ParserExecutor {
+    public interface ParserExecutor {
         <T> T runTask(String collectionName, int sizeBytes, Deadline deadline, Supplier<T> task);
     }
 
-    record ParsedRequest<R>(R request, Deadline deadline) {}
+    public record ParsedRequest<R>(R request, Deadline deadline) {}
 
     private record Attempt<R>(@Nullable R request, long sizeBytes, Deadline deadline) {}
 
@@ -42,7 +42,7 @@ record BodyParser<R>(
     }
 
     /** {@code parseDeadline} applies until the request is parsed, and must not precede the request's own deadline. */
-    ParsedRequest<R> parseBody(Exchange exchange, byte[] body, ParserExecutor executor, Deadline parseDeadline) {
+    public ParsedRequest<R> parseBody(Exchange exchange, byte[] body, ParserExecutor executor, Deadline parseDeadline) {
         String name = exchange.pathParameter();
         Reservation memory = exchange.memory();
         Attempt<R> attempt;

@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
  * @param pathParameter the path segment in place of the route's {@code *}, or the empty string
  * @param key the caller, which has passed the operation's {@link AccessPolicy}
  */
-record Exchange(
+public record Exchange(
         UriQuery query,
         Supplier<byte[]> bodySource,
         String pathParameter,
@@ -30,11 +30,11 @@ record Exchange(
     private static final int MAX_QUOTED_NAME_LENGTH = 256;
     private static final Pattern COLLECTION_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
 
-    String getCollectionName() {
+    public String getCollectionName() {
         return checkCollectionName(pathParameter);
     }
 
-    static String checkCollectionName(String name) {
+    public static String checkCollectionName(String name) {
         if (!COLLECTION_NAME.matcher(name).matches()) {
             throw new TidemarkException(
                     ErrorCode.INVALID_REQUEST,
@@ -44,16 +44,16 @@ record Exchange(
         return name;
     }
 
-    Deadline createDeadline(int timeoutMs) {
+    public Deadline createDeadline(int timeoutMs) {
         return new Deadline(arrivalNanos, timeoutMs);
     }
 
     /** Returns the deadline of a request that has no {@code timeout_ms}. */
-    Deadline createDefaultDeadline() {
+    public Deadline createDefaultDeadline() {
         return createDeadline(CONTROLLER_TIMEOUT_MS);
     }
 
-    OptionalLong getIntegerParameter(String name, long minimum, long maximum) {
+    public OptionalLong getIntegerParameter(String name, long minimum, long maximum) {
         if (!query.contains(name)) {
             return OptionalLong.empty();
         }
@@ -68,7 +68,7 @@ record Exchange(
         return OptionalLong.of(value);
     }
 
-    byte[] readBody() {
+    public byte[] readBody() {
         return bodySource.get();
     }
 }

@@ -14,7 +14,7 @@ public record JsonRoute(
         Method method, String path, String operation, List<String> parameterNames, Function<Exchange, JsonBody> handler)
         implements Endpoint {
 
-    JsonRoute(Method method, String path, String operation, Function<Exchange, JsonBody> handler) {
+    public JsonRoute(Method method, String path, String operation, Function<Exchange, JsonBody> handler) {
         this(method, path, operation, List.of(), handler);
     }
 }

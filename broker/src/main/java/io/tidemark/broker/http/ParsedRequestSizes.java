@@ -6,7 +6,7 @@ import io.tidemark.broker.search.SearchRequest;
 import io.tidemark.broker.write.WriteRequest;
 
 /** Estimates the heap of a request's objects without their strings' contents, which {@link BodyReader} has reserved. */
-final class ParsedRequestSizes {
+public final class ParsedRequestSizes {
     /** A builder, its message, and their byte strings. */
     private static final long OPERATION_BYTES = 320;
 
@@ -17,16 +17,16 @@ final class ParsedRequestSizes {
 
     private ParsedRequestSizes() {}
 
-    static long estimateWriteBytes(WriteRequest request) {
+    public static long estimateWriteBytes(WriteRequest request) {
         return OPERATION_BYTES * request.operations().size();
     }
 
-    static long estimateGetBytes(GetRequest request) {
+    public static long estimateGetBytes(GetRequest request) {
         return VALUE_BYTES * request.ids().size()
                 + VALUE_BYTES * request.fields().attributeNames().size();
     }
 
-    static long estimateSearchBytes(SearchRequest request) {
+    public static long estimateSearchBytes(SearchRequest request) {
         Filter filter = request.filter();
         return VALUE_BYTES * request.response().fields().attributeNames().size()
                 + (filter == null ? 0 : estimateFilterBytes(filter));

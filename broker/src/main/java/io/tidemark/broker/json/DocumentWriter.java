@@ -15,11 +15,12 @@ import java.io.IOException;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes the fields of documents and operations into the generator's current object. */
-final class DocumentWriter {
+public final class DocumentWriter {
     private DocumentWriter() {}
 
     /** {@code vectorName} is the property of the document's vector. {@code document} has only the selected attributes. */
-    static void writeDocument(JsonGenerator json, StoredDocument document, FieldSelection fields, String vectorName) {
+    public static void writeDocument(
+            JsonGenerator json, StoredDocument document, FieldSelection fields, String vectorName) {
         writeUtf8Property(json, "id", document.getId());
         if (fields.hasText()) {
             writeUtf8Property(json, "text", document.getText());
@@ -37,7 +38,7 @@ final class DocumentWriter {
     }
 
     /** Writes an upsert, a patch or a delete as it was sent. */
-    static void writeOperation(JsonGenerator json, Operation operation) {
+    public static void writeOperation(JsonGenerator json, Operation operation) {
         writeUtf8Property(json, "id", operation.getId());
         if (!operation.getIsDelete()) {
             if (!operation.getIsPatch()) {
@@ -51,7 +52,7 @@ final class DocumentWriter {
         }
     }
 
-    static void writeValue(JsonGenerator json, Value value) {
+    public static void writeValue(JsonGenerator json, Value value) {
         switch (value.getKindCase()) {
             case STRING_VALUE -> json.writeString(value.getStringValue());
             case INTEGER_VALUE -> json.writeNumber(value.getIntegerValue());
@@ -65,7 +66,7 @@ final class DocumentWriter {
         }
     }
 
-    static void writeUtf8Property(JsonGenerator json, String name, ByteString utf8) {
+    public static void writeUtf8Property(JsonGenerator json, String name, ByteString utf8) {
         json.writeName(name);
         writeUtf8(json, utf8);
     }
@@ -74,7 +75,7 @@ final class DocumentWriter {
         json.writeUTF8String(utf8.toByteArray(), 0, utf8.size());
     }
 
-    static void writeVector(JsonGenerator json, String name, ByteString vector) {
+    public static void writeVector(JsonGenerator json, String name, ByteString vector) {
         if (!vector.isEmpty()) {
             json.writeArrayPropertyStart(name);
             for (float component : ClientVectors.decodeVector(vector)) {
@@ -130,7 +131,7 @@ final class DocumentWriter {
         return input;
     }
 
-    static Attributes parseAttributes(ByteString attributes) {
+    public static Attributes parseAttributes(ByteString attributes) {
         try {
             return Attributes.parseFrom(attributes);
         } catch (InvalidProtocolBufferException e) {

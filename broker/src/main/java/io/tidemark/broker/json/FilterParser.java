@@ -9,7 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one filter, and enforces its limits while it reads. */
-final class FilterParser {
+public final class FilterParser {
     /** Bounds filters that have many conditions but no values, such as nested empty conjunctions. */
     private static final int MAX_CONDITION_COUNT = 5 * Limits.MAX_FILTER_VALUE_COUNT;
 
@@ -23,12 +23,12 @@ final class FilterParser {
         this.input = input;
     }
 
-    static Filter parseFilter(JsonInput input) {
+    public static Filter parseFilter(JsonInput input) {
         return new FilterParser(input).readCondition(1);
     }
 
     /** Reads a string, integer or boolean; {@code expected} describes the alternatives for a refusal. */
-    static Value readScalar(JsonInput input, String expected) {
+    public static Value readScalar(JsonInput input, String expected) {
         Value.Builder value = Value.newBuilder();
         switch (input.getToken()) {
             case VALUE_STRING -> value.setStringValue(input.readString());

@@ -27,7 +27,9 @@ import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
 
 /** Typed access to the current value of a streaming parser. Each refusal names the path of that value. */
-final class JsonInput {
+public final class JsonInput {
+    public static final long MAX_TIMESTAMP = (1L << 53) - 1;
+
     private static final int MAX_SHORT_STRING_BYTES = 16 << 10;
     private static final int MAX_QUOTED_LENGTH = 100;
     private static final JsonFactory FACTORY = JsonFactory.builder()
@@ -53,7 +55,7 @@ final class JsonInput {
     }
 
     /** Calls {@code reader} at the start of the body's object, and refuses anything after that object. */
-    static <T> T parseBody(byte[] body, Function<JsonInput, T> reader) {
+    public static <T> T parseBody(byte[] body, Function<JsonInput, T> reader) {
         // Jackson accepts overlong forms and encoded surrogates.
         if (!Utf8.isWellFormed(body)) {
             throw createFailure("The request body is not valid UTF-8; encode it as UTF-8");
@@ -87,46 +89,45 @@ final class JsonInput {
     }
 
     /** Like {@link #parseBody}, but an empty body is an empty object. */
-    static <T> T parseOptionalBody(byte[] body, Function<JsonInput, T> reader) {
+    public static <T> T parseOptionalBody(byte[] body, Function<JsonInput, T> reader) {
         return parseBody(body.length == 0 ? new byte[] {'{', '}'} : body, reader);
     }
 
-    static TidemarkException createFailure(String message) {
+    public static TidemarkException createFailure(String message) {
         return new TidemarkException(ErrorCode.INVALID_REQUEST, message);
     }
 
-    static String quoteText(String text) {
+    public static String quoteText(String text) {
         return "'" + Ascii.truncate(text, MAX_QUOTED_LENGTH, "...") + "'";
     }
 
     /** Returns a refusal that reads "'path' problem". At the end of an object or array, the path is that container's. */
-    TidemarkException refuseValue(String problem) {
+    public TidemarkException refuseValue(String problem) {
         return createFailure(quoteText(getPath()) + " " + problem);
     }
 
-    TidemarkException refuseField(String expectedNames) {
+    public TidemarkException refuseField(String expectedNames) {
         return createFailure("Unknown field " + quoteText(getPath()) + "; expected " + expectedNames);
     }
 
-    JsonToken getToken() {
+    public JsonToken getToken() {
         return parser.currentToken();
     }
 
-    boolean isNull() {
+    public boolean isNull() {
         return getToken() == JsonToken.VALUE_NULL;
     }
 
-    void requireObject() {
+    public void requireObject() {
         requireToken(JsonToken.START_OBJECT, "an object");
     }
 
-    void requireArray() {
+    public void requireArray() {
         requireToken(JsonToken.START_ARRAY, "an array");
     }
 
     /** Moves to the next field's value and returns its name, or returns null at the end of the object. */
-    @Nullable
-    String readFieldName() {
+    public @Nullable String readFieldName() {
         checkInterrupt();
         String name = parser.nextName();
         if (name != null) {
@@ -140,7 +141,7 @@ final class JsonInput {
     }
 
     /** Moves to the next element, or returns false at the end of the array. */
-    boolean advanceElement() {
+    public boolean advanceElement() {
         checkInterrupt();
         return parser.nextToken() != JsonToken.END_ARRAY;
     }
@@ -152,14 +153,14 @@ final class JsonInput {
         }
     }
 
-    String readString() {
+    public String readString() {
         requireToken(JsonToken.VALUE_STRING, "a string");
         String text = parser.getString();
         measureUtf8(text);
         return text;
     }
 
-    String readString(int maxBytes) {
+    public String readString(int maxBytes) {
         requireToken(JsonToken.VALUE_STRING, "a string");
         if (isOversizedString()) {
             throw refuseValue("has more than the limit of " + maxBytes + " bytes; shorten it");
@@ -173,15 +174,15 @@ final class JsonInput {
     }
 
     /** Reads a short string, such as an enum value, a field name or a cursor. */
-    String readShortString() {
+    public String readShortString() {
         return readString(MAX_SHORT_STRING_BYTES);
     }
 
-    ByteString readUtf8(int maxBytes) {
+    public ByteString readUtf8(int maxBytes) {
         return ByteString.copyFromUtf8(readString(maxBytes));
     }
 
-    ByteString readId() {
+    public ByteString readId() {
         ByteString id = readUtf8(Limits.MAX_ID_BYTES);
         if (id.isEmpty()) {
             throw refuseValue("must not be empty");
@@ -189,12 +190,12 @@ final class JsonInput {
         return id;
     }
 
-    String readAttributeName() {
+    public String readAttributeName() {
         return readString(Limits.MAX_ATTRIBUTE_NAME_BYTES);
     }
 
     /** Reads an array of at most {@code maxCount} distinct elements, and drops repeats. Their order bounds the cost of hash collisions. */
-    <T extends Comparable<T>> List<T> readDistinctElements(int maxCount, Function<JsonInput, T> elementReader) {
+    public <T extends Comparable<T>> List<T> readDistinctElements(int maxCount, Function<JsonInput, T> elementReader) {
         requireArray();
         Set<T> elements = new LinkedHashSet<>();
         while (advanceElement()) {
@@ -207,7 +208,7 @@ final class JsonInput {
     }
 
     /** Returns the vector in the form of {@link ClientVectors}, or no bytes for null. */
-    ByteString readOptionalVector() {
+    public ByteString readOptionalVector() {
         if (isNull()) {
             return ByteString.EMPTY;
         }
@@ -233,7 +234,7 @@ final class JsonInput {
         return ClientVectors.encodeVector(components, count);
     }
 
-    double readNonNegativeNumber(int maximum) {
+    public double readNonNegativeNumber(int maximum) {
         if (!getToken().isNumeric() || parser.getDoubleValue() < 0 || parser.getDoubleValue() > maximum) {
             throw refuseType("a number from 0 to " + maximum);
         }
@@ -242,7 +243,7 @@ final class JsonInput {
     }
 
     /** Returns the size of {@code text}, which belongs to the current value, after checking that it is Unicode. */
-    int measureUtf8(String text) {
+    public int measureUtf8(String text) {
         try {
             return Utf8.encodedLength(text);
         } catch (IllegalArgumentException e) {
@@ -264,7 +265,7 @@ final class JsonInput {
         return parser.getLongValue();
     }
 
-    boolean readBoolean() {
+    public boolean readBoolean() {
         if (!getToken().isBoolean()) {
             throw refuseType("true or false");
         }
@@ -272,20 +273,20 @@ final class JsonInput {
     }
 
     /** Reads an optional boolean, for which null means false. */
-    boolean readFlag() {
+    public boolean readFlag() {
         return !isNull() && readBoolean();
     }
 
     /** Reads an optional integer, for which null means {@code defaultValue}. */
-    int readOptionalInteger(int minimum, int maximum, int defaultValue) {
+    public int readOptionalInteger(int minimum, int maximum, int defaultValue) {
         return isNull() ? defaultValue : Math.toIntExact(readInteger(minimum, maximum));
     }
 
-    OptionalLong readOptionalLong(long minimum, long maximum) {
+    public OptionalLong readOptionalLong(long minimum, long maximum) {
         return isNull() ? OptionalLong.empty() : OptionalLong.of(readInteger(minimum, maximum));
     }
 
-    TidemarkException refuseType(String expected) {
+    public TidemarkException refuseType(String expected) {
         String actual = switch (getToken()) {
             case START_OBJECT -> "an object";
             case START_ARRAY -> "an array";

@@ -17,7 +17,6 @@ import io.tidemark.broker.search.DocumentService.DocumentCount;
 import io.tidemark.broker.search.DocumentService.Documents;
 import io.tidemark.broker.search.FieldSelection;
 import io.tidemark.broker.search.ScanPage;
-import io.tidemark.broker.search.SearchPage;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -45,10 +44,6 @@ public final class Responses {
             }
             json.writeEndObject();
         };
-    }
-
-    public static JsonBody describePage(SearchPage page) {
-        return new SearchResponse(page);
     }
 
     public static JsonBody describeDocuments(Documents documents) {

@@ -7,14 +7,14 @@ import io.tidemark.broker.admission.CarrierThreads;
 import java.util.HexFormat;
 
 /** Finds a body's {@code timeout_ms} in one pass without allocation, so that it can bound the wait for the parser. */
-final class TimeoutScanner {
+public final class TimeoutScanner {
     private static final byte[] FIELD_NAME = "timeout_ms".getBytes(US_ASCII);
     private static final int UNICODE_ESCAPE_LENGTH = 6;
 
     private TimeoutScanner() {}
 
     /** Validates nothing. Returns the longest timeout if the value is invalid. */
-    static int findTimeoutMs(byte[] body, int defaultTimeoutMs) {
+    public static int findTimeoutMs(byte[] body, int defaultTimeoutMs) {
         int depth = 0;
         boolean isTimeoutName = false;
         for (int index = 0; index < body.length; index++) {

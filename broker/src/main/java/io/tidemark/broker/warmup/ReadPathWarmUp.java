@@ -7,7 +7,6 @@ import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.broker.http.PrivateListener;
-import io.tidemark.broker.json.SampleRequests;
 import io.tidemark.query.route.ReaderPool;
 import java.io.IOException;
 import java.time.Duration;

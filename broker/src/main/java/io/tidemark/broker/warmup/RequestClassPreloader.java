@@ -6,9 +6,9 @@ import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.StoredDocument;
-import io.tidemark.broker.json.ReadParser;
-import io.tidemark.broker.json.Responses;
-import io.tidemark.broker.json.WriteParser;
+import io.tidemark.broker.api.search.ReadParser;
+import io.tidemark.broker.api.search.SearchResponse;
+import io.tidemark.broker.api.write.WriteParser;
 import io.tidemark.broker.search.SamplePage;
 import io.tidemark.broker.search.SearchRequest;
 import java.io.IOException;
@@ -35,7 +35,7 @@ public final class RequestClassPreloader {
 
     public static void exerciseCodecs() {
         SearchRequest request = ReadParser.parseSearch(SEARCH.getBytes(UTF_8)).bindCollection(COLLECTION);
-        Responses.describePage(SamplePage.createPage(request, createDocument()))
+        new SearchResponse(SamplePage.createPage(request, createDocument()))
                 .writeObject(OutputStream.nullOutputStream());
     }
 

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.broker.http.PrivateListener;
 import io.tidemark.broker.json.JsonBody;
-import io.tidemark.broker.json.SampleRequests;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;

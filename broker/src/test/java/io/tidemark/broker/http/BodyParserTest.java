@@ -8,6 +8,8 @@ import io.helidon.common.uri.UriQuery;
 import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
+import io.tidemark.broker.api.search.SearchRoutes;
+import io.tidemark.broker.api.write.WriteRoutes;
 import io.tidemark.query.Deadline;
 import io.tidemark.testsupport.Polling;
 import java.time.Duration;
@@ -19,6 +21,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,11 +40,12 @@ class BodyParserTest {
         String values =
                 IntStream.range(0, 3_000).mapToObj(id -> "\"" + id + "\"").collect(Collectors.joining(","));
         // The refusal precedes any use of a service.
-        JsonRoute route = new CollectionRoutes(null, null, null, null, null)
-                .listRoutes().stream()
-                        .filter(candidate -> candidate.operation().equals(operation))
-                        .findFirst()
-                        .orElseThrow();
+        JsonRoute route = Stream.concat(
+                        new SearchRoutes(null, null).listRoutes().stream(),
+                        new WriteRoutes(null, null, null, null).listRoutes().stream())
+                .filter(candidate -> candidate.operation().equals(operation))
+                .findFirst()
+                .orElseThrow();
         Exchange exchange = createExchange(budget, template.replace("#", values));
 
         assertThatThrownBy(() -> route.handler().apply(exchange)).hasMessageContaining("request memory");

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Collections2;
+import io.tidemark.broker.api.search.ReadParser;
+import io.tidemark.broker.api.write.WriteParser;
 import io.tidemark.testsupport.HashCollisions;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,6 +10,8 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Filter;
+import io.tidemark.broker.api.search.ReadParser;
+import io.tidemark.broker.api.write.WriteParser;
 import io.tidemark.broker.catalog.ClientVectors;
 import io.tidemark.broker.search.SearchRequest;
 import java.io.ByteArrayOutputStream;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.broker.api.search.ReadParser;
+import io.tidemark.broker.api.write.WriteParser;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,7 +8,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.Statistics;
-import io.tidemark.broker.json.ReadParser;
+import io.tidemark.broker.api.search.ReadParser;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;

@@ -1,10 +1,10 @@
 package io.tidemark.cli.cluster;
 
-import io.tidemark.cli.node.DataDirectory;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.node.Settings;
 import io.tidemark.platform.ChildProcesses;
 import io.tidemark.security.NodeCredentials;
+import io.tidemark.server.DataDirectory;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

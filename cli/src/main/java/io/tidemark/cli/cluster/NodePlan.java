@@ -1,8 +1,7 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.api.cluster.Role;
-import io.tidemark.cli.Main;
-import io.tidemark.cli.node.JvmOptions;
+import io.tidemark.server.JvmOptions;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
@@ -63,7 +62,7 @@ record NodePlan(
         List<String> inheritedOptions = ManagementFactory.getRuntimeMXBean().getInputArguments();
         command.addAll(JvmOptions.forThisMachine(Set.of(roles), true).listOptions(inheritedOptions));
         command.addAll(inheritedOptions);
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName(), "node"));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), "io.tidemark.cli.Main", "node"));
         command.add("--name=" + name);
         command.add("--roles=" + String.join(",", roleNames));
         command.add("--shared-cores");

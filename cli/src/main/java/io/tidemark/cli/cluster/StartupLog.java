@@ -3,7 +3,7 @@ package io.tidemark.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
-import io.tidemark.cli.node.NodeCommand;
+import io.tidemark.server.NodeCommand;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import com.google.common.collect.Maps;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.api.proto.Collection;
-import io.tidemark.indexer.CatalogBackups;
+import io.tidemark.indexer.checkpoint.CatalogBackups;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;

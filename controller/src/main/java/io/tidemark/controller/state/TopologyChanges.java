@@ -7,6 +7,7 @@ import io.tidemark.api.proto.ChangeTopology;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.Topology;
+import io.tidemark.controller.sequencer.CutLog;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

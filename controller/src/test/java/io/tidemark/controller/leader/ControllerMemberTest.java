@@ -13,6 +13,7 @@ import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.proto.ServerMessage;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.proto.ViewUpdate;
+import io.tidemark.controller.sequencer.CutPacer;
 import io.tidemark.node.NodeConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -10,6 +10,7 @@ import io.tidemark.api.proto.MemberReport;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.PartitionProgress;
+import io.tidemark.controller.placement.NodeRegistry;
 import io.tidemark.controller.proto.Placement;
 import io.tidemark.controller.proto.ViewUpdate;
 import java.time.Duration;

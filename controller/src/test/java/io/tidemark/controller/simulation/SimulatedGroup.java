@@ -6,7 +6,7 @@ import io.tidemark.controller.leader.ControllerMember;
 import io.tidemark.controller.leader.MemberEnvironment;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.StateSnapshot;
-import io.tidemark.controller.state.StoredFormat;
+import io.tidemark.controller.sequencer.StoredFormat;
 import io.tidemark.node.NodeConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -21,6 +21,8 @@ import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.proto.ViewUpdate;
+import io.tidemark.controller.sequencer.CutLog;
+import io.tidemark.controller.sequencer.StoredFormat;
 import io.tidemark.node.Settings;
 import java.util.Collections;
 import java.util.List;

@@ -1,8 +1,13 @@
 package io.tidemark.index.filter;
 
+import io.tidemark.index.attribute.AttributeTerms;
+import io.tidemark.index.attribute.FieldIndex;
+import io.tidemark.index.attribute.FieldShape;
+import io.tidemark.index.attribute.KeyDictionary;
+import io.tidemark.index.attribute.PartReader;
+import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.io.VerifiedRead;
-import io.tidemark.index.spi.Rows.RowRange;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,8 +87,7 @@ public final class AttributeIndex {
     }
 
     /** Returns the index of the terms that start with {@code prefix}, a field and a type, or null if there is none. */
-    @Nullable
-    FieldIndex findField(byte[] prefix) {
+    public @Nullable FieldIndex findField(byte[] prefix) {
         BytesRef bytes = new BytesRef(prefix);
         int ordinal = prefixes.findOrdinal(prefix, KeyDictionary.hashKey(bytes));
         if (ordinal < 0) {
@@ -97,12 +101,12 @@ public final class AttributeIndex {
         return entry.field();
     }
 
-    KeyDictionary getPrefixes() {
+    public KeyDictionary getPrefixes() {
         return prefixes;
     }
 
     /** Opens the field whose {@code prefix} has {@code ordinal} in {@link #getPrefixes}. */
-    FieldIndex openField(int ordinal, BytesRef prefix) {
+    public FieldIndex openField(int ordinal, BytesRef prefix) {
         long start = fieldOffsets.getLong(ordinal);
         FieldIndex field = FieldIndex.openField(
                 fields.asSlice(start, fieldOffsets.getLong(ordinal + 1) - start),

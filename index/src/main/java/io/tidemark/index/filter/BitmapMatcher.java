@@ -1,6 +1,6 @@
 package io.tidemark.index.filter;
 
-import io.tidemark.index.spi.Rows.RowRange;
+import io.tidemark.index.attribute.RowRange;
 import org.apache.lucene.util.FixedBitSet;
 
 /** Matches that have already been computed. */

@@ -1,9 +1,15 @@
 package io.tidemark.index.filter;
 
-import static io.tidemark.index.filter.FieldColumn.ZONE_SLOT_COUNT;
+import static io.tidemark.index.attribute.FieldColumn.ZONE_SLOT_COUNT;
 import static io.tidemark.index.filter.RowMatcher.RANDOM_READ_COST;
 
-import io.tidemark.index.filter.RangeKernels.ByteRange;
+import io.tidemark.index.attribute.FieldColumn;
+import io.tidemark.index.attribute.FieldShape;
+import io.tidemark.index.attribute.OrdinalReader;
+import io.tidemark.index.attribute.RangeKernels;
+import io.tidemark.index.attribute.RangeKernels.ByteRange;
+import io.tidemark.index.attribute.RowBatch;
+import io.tidemark.index.attribute.UnsignedColumn;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,9 @@ package io.tidemark.index.filter;
 
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Value;
-import io.tidemark.index.spi.WorkMeter;
+import io.tidemark.index.attribute.AttributeTerms;
+import io.tidemark.index.attribute.KeyDictionary;
+import io.tidemark.index.work.WorkMeter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -116,7 +118,7 @@ public sealed interface Condition {
     record IntegerRange(byte[] prefix, long minimum, long maximum) implements Condition {
         @Override
         public boolean matchesTerms(byte[] terms) {
-            OptionalLong value = IntegerField.findValue(terms, prefix);
+            OptionalLong value = AttributeTerms.findInteger(terms, prefix);
             return value.isPresent() && value.getAsLong() >= minimum && value.getAsLong() <= maximum;
         }
     }

@@ -1,6 +1,6 @@
 package io.tidemark.index.filter;
 
-import io.tidemark.index.spi.Rows.RowRange;
+import io.tidemark.index.attribute.RowRange;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts rows of one range and removes duplicates, unless more than a limit are distinct. Not thread-safe. */

@@ -1,8 +1,13 @@
 package io.tidemark.index.filter;
 
-import io.tidemark.index.filter.RowBatch.RowConsumer;
-import io.tidemark.index.spi.Rows.RowRange;
-import io.tidemark.index.spi.WorkMeter;
+import io.tidemark.index.attribute.FieldColumn;
+import io.tidemark.index.attribute.FieldIndex;
+import io.tidemark.index.attribute.FieldPostings;
+import io.tidemark.index.attribute.FieldShape;
+import io.tidemark.index.attribute.RowBatch;
+import io.tidemark.index.attribute.RowBatch.RowConsumer;
+import io.tidemark.index.attribute.RowRange;
+import io.tidemark.index.work.WorkMeter;
 import java.util.Arrays;
 import org.apache.lucene.util.FixedBitSet;
 

@@ -1,6 +1,7 @@
 package io.tidemark.index.filter;
 
-import io.tidemark.index.spi.WorkMeter;
+import io.tidemark.index.attribute.HeadFieldPostings;
+import io.tidemark.index.work.WorkMeter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,7 @@
 package io.tidemark.index.filter;
 
+import io.tidemark.index.attribute.AttributeTerms;
+import io.tidemark.index.attribute.RangeKernels;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
@@ -24,7 +26,7 @@ final class HeadIntegers {
                 values = Arrays.copyOf(values, 2 * rowCount);
                 presentWords = Arrays.copyOf(presentWords, 2 * presentWords.length);
             }
-            OptionalLong value = IntegerField.findValue(rowTerms.apply(rowCount), termPrefix);
+            OptionalLong value = AttributeTerms.findInteger(rowTerms.apply(rowCount), termPrefix);
             if (value.isPresent()) {
                 values[rowCount] = value.getAsLong();
                 presentWords[rowCount / Long.SIZE] |= 1L << rowCount;

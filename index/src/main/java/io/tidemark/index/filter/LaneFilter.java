@@ -2,7 +2,7 @@ package io.tidemark.index.filter;
 
 import static io.tidemark.index.filter.RowMatcher.RANDOM_READ_COST;
 
-import io.tidemark.index.filter.RowBatch.RowConsumer;
+import io.tidemark.index.attribute.RowBatch.RowConsumer;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 

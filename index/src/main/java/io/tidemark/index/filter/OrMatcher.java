@@ -1,7 +1,7 @@
 package io.tidemark.index.filter;
 
-import io.tidemark.index.filter.RowBatch.RowConsumer;
-import io.tidemark.index.spi.Rows.RowRange;
+import io.tidemark.index.attribute.RowBatch.RowConsumer;
+import io.tidemark.index.attribute.RowRange;
 import java.util.List;
 import org.apache.lucene.util.FixedBitSet;
 

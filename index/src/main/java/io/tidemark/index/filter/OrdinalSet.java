@@ -1,5 +1,6 @@
 package io.tidemark.index.filter;
 
+import io.tidemark.index.attribute.KeyDictionary;
 import java.util.Arrays;
 import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;

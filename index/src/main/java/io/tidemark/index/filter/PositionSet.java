@@ -36,7 +36,7 @@ public final class PositionSet {
     }
 
     /** The caller must not change {@code bits} afterwards. */
-    static PositionSet wrapBits(FixedBitSet bits) {
+    public static PositionSet wrapBits(FixedBitSet bits) {
         return new PositionSet(bits.length(), bits.getBits(), null, new int[0]);
     }
 

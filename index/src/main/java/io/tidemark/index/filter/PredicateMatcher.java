@@ -1,6 +1,6 @@
 package io.tidemark.index.filter;
 
-import io.tidemark.index.spi.Rows.RowRange;
+import io.tidemark.index.attribute.RowRange;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.FixedBitSet;
 

@@ -1,8 +1,7 @@
 package io.tidemark.index.filter;
 
-import io.tidemark.index.spi.Rows;
-import io.tidemark.index.spi.Rows.RowFilter;
-import io.tidemark.index.spi.Rows.RowRange;
+import io.tidemark.index.attribute.RowRange;
+import java.util.function.IntPredicate;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +21,8 @@ public final class RowMatches implements RowFilter {
         this.cacheKey = cacheKey;
     }
 
-    /** In a segment, this only looks up the filter's values. */
-    public static RowMatches findMatches(Rows rows, long collectionId, CompiledFilter filter) {
-        RowRange range = rows.getRange(collectionId);
-        RowFilter rowFilter = rows.evaluateFilter(collectionId, filter);
+    public static RowMatches wrapFilter(
+            RowRange range, RowFilter rowFilter, IntPredicate isInCollection, CompiledFilter filter) {
         if (rowFilter instanceof RowMatches matches) {
             return matches;
         }
@@ -33,8 +30,7 @@ public final class RowMatches implements RowFilter {
         return new RowMatches(
                 bits != null
                         ? new BitmapMatcher(range.startRow(), bits, rowFilter.estimateRowCount())
-                        : new PredicateMatcher(
-                                range, row -> rows.getCollectionId(row) == collectionId && rowFilter.test(row)),
+                        : new PredicateMatcher(range, isInCollection.and(rowFilter)),
                 filter,
                 null);
     }
@@ -89,7 +85,7 @@ public final class RowMatches implements RowFilter {
      * Returns the matches that are visible at {@code snapshotTs} in ascending order, or null if there are more than {@code limit}.
      * It then stops early.
      */
-    public int @Nullable [] listVisibleRows(Rows source, long snapshotTs, int limit) {
+    public int @Nullable [] listVisibleRows(RowVisibility source, long snapshotTs, int limit) {
         DistinctRows distinctRows = new DistinctRows(getRange(), estimateRowCount(), limit);
         boolean isComplete = matcher.listMatches((rows, count) -> {
             int end = 0;

@@ -2,6 +2,7 @@ package io.tidemark.index.keyword;
 
 import com.google.common.collect.ImmutableList;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.keyword.block.BlockSnapshot;
 import io.tidemark.index.keyword.head.HeadBlock;
 import io.tidemark.index.spi.IndexComponent;
@@ -85,7 +86,7 @@ final class HeadIndex extends KeywordIndex implements IndexComponent.Head<Keywor
         return snapshots;
     }
 
-    private synchronized void distributeEndedRows(Rows.RowRange range, int endedCount) {
+    private synchronized void distributeEndedRows(RowRange range, int endedCount) {
         int index = distributedCount;
         for (; index < endedCount; index++) {
             int sourceRow = rows.getEndedRow(range, index);

@@ -1,9 +1,11 @@
 package io.tidemark.index.segment;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.filter.Condition;
 import io.tidemark.index.filter.HeadAttributeIndex;
+import io.tidemark.index.filter.RowFilter;
 import io.tidemark.index.io.BytePool;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.stored.ValueReader;

@@ -1,7 +1,7 @@
 package io.tidemark.index.segment;
 
 import io.tidemark.api.proto.Operation;
-import io.tidemark.index.filter.AttributeTerms;
+import io.tidemark.index.attribute.AttributeTerms;
 import io.tidemark.index.segment.ResolvedMutation.SourceRow;
 import io.tidemark.index.spi.IndexComponent;
 import java.util.ArrayList;

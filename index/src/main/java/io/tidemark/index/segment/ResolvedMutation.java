@@ -3,7 +3,7 @@ package io.tidemark.index.segment;
 import io.tidemark.api.AttributePatches;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Operation;
-import io.tidemark.index.filter.AttributeTerms;
+import io.tidemark.index.attribute.AttributeTerms;
 import io.tidemark.index.stored.StoredText;
 import io.tidemark.text.Analyzer;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.tidemark.index.segment;
 
-import io.tidemark.index.filter.AttributeIndexWriter;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.io.NativeLongList;

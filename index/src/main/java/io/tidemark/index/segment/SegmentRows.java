@@ -2,8 +2,10 @@ package io.tidemark.index.segment;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.filter.AttributeIndex;
 import io.tidemark.index.filter.CompiledFilter;
+import io.tidemark.index.filter.RowFilter;
 import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.PackedColumn;

@@ -2,18 +2,20 @@ package io.tidemark.index.spi;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
+import io.tidemark.index.attribute.AttributeTerms;
+import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.filter.AttributeIndex;
-import io.tidemark.index.filter.AttributeTerms;
 import io.tidemark.index.filter.CompiledFilter;
-import java.util.function.IntPredicate;
-import org.apache.lucene.util.FixedBitSet;
+import io.tidemark.index.filter.RowFilter;
+import io.tidemark.index.filter.RowMatches;
+import io.tidemark.index.filter.RowVisibility;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The document versions of one head or segment, numbered from 0. A head is in commit order. A segment is ordered by
  * collection, id and commit timestamp.
  */
-public interface Rows {
+public interface Rows extends RowVisibility {
     /** Returns the number of published rows. It grows in a head, after every component has appended the row. */
     int getRowCount();
 
@@ -42,18 +44,6 @@ public interface Rows {
         return AttributeTerms.encodeTerms(getAttributes(row));
     }
 
-    /** Returns true if the row is the live version at {@code snapshotTs}. */
-    boolean isVisible(int row, long snapshotTs);
-
-    /** Sets bit {@code i} of the result if {@code rows[startIndex + i]} is visible, for a {@code count} of at most 64. */
-    default long findVisibleRows(int[] rows, int startIndex, int count, long snapshotTs) {
-        long visible = 0;
-        for (int i = 0; i < count; i++) {
-            visible |= isVisible(rows[startIndex + i], snapshotTs) ? 1L << i : 0;
-        }
-        return visible;
-    }
-
     /** Returns the highest commit timestamp of any row. */
     long getMaxCommitTs();
 
@@ -73,26 +63,16 @@ public interface Rows {
     /** Evaluates {@code filter} on the rows of one collection. It ignores visibility, so a segment can cache it. */
     RowFilter evaluateFilter(long collectionId, CompiledFilter filter);
 
+    /** In a segment, this only looks up the filter's values. */
+    default RowMatches findMatches(long collectionId, CompiledFilter filter) {
+        return RowMatches.wrapFilter(
+                getRange(collectionId),
+                evaluateFilter(collectionId, filter),
+                row -> getCollectionId(row) == collectionId,
+                filter);
+    }
+
     default RowFilter compileFilter(long collectionId, Filter filter) {
         return evaluateFilter(collectionId, CompiledFilter.compileFilter(filter));
-    }
-
-    record RowRange(int startRow, int endRow) {
-        public int getRowCount() {
-            return endRow - startRow;
-        }
-    }
-
-    /** Defined on the rows of the collection's range. */
-    interface RowFilter extends IntPredicate {
-        /** Returns an upper estimate of the number of matching rows. */
-        int estimateRowCount();
-
-        /**
-         * Returns the read-only matches, with bit 0 for the range's start row. In a head, they can include later rows, and
-         * are null unless all rows are in the collection.
-         */
-        @Nullable
-        FixedBitSet getBits();
     }
 }

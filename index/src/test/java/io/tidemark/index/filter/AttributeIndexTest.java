@@ -2,10 +2,16 @@ package io.tidemark.index.filter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.index.attribute.AttributeTerms;
+import io.tidemark.index.attribute.FieldIndex;
+import io.tidemark.index.attribute.KeyDictionary;
+import io.tidemark.index.attribute.RowRange;
+import io.tidemark.index.facet.OrdinalCounter;
 import io.tidemark.index.filter.GeneratedAttributes.Field;
 import io.tidemark.index.filter.GeneratedAttributes.ModelFilter;
+import io.tidemark.index.sort.SortedRowScan;
+import io.tidemark.index.spi.RowSet;
 import io.tidemark.index.spi.Rows;
-import io.tidemark.index.spi.Rows.RowRange;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;

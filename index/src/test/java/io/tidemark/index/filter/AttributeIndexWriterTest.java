@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Filter;
-import io.tidemark.index.filter.AttributeIndexWriter.Input;
+import io.tidemark.index.attribute.AttributeTerms;
+import io.tidemark.index.attribute.KeyDictionary;
+import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.io.NativeIntArray;
-import io.tidemark.index.spi.Rows.RowRange;
+import io.tidemark.index.segment.AttributeIndexWriter.Input;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;

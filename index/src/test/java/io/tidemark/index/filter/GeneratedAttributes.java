@@ -3,6 +3,8 @@ package io.tidemark.index.filter;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Value;
+import io.tidemark.index.attribute.AttributeTerms;
+import io.tidemark.index.segment.AttributeIndexWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;

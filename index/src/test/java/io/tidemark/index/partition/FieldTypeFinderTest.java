@@ -11,7 +11,7 @@ import io.tidemark.api.proto.FieldProbe;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.StringList;
 import io.tidemark.api.proto.Value;
-import io.tidemark.index.filter.FieldTypeFinder;
+import io.tidemark.index.facet.FieldTypeFinder;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.stored.StoredTextComponent;

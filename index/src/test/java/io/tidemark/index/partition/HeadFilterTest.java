@@ -3,6 +3,7 @@ package io.tidemark.index.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.proto.Filter;
+import io.tidemark.index.filter.RowFilter;
 import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.ResolvedMutation;
 import io.tidemark.index.spi.Rows;
@@ -47,7 +48,7 @@ class HeadFilterTest {
     }
 
     private void verifyWithoutBits(Filter filter) {
-        Rows.RowFilter rowFilter = rows.compileFilter(1, filter);
+        RowFilter rowFilter = rows.compileFilter(1, filter);
         assertThat(rowFilter.getBits()).isNull();
         assertThat(IntStream.range(0, rows.getRowCount()).filter(rowFilter).toArray())
                 .isEqualTo(listMatches(filter));

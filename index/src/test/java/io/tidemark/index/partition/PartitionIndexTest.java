@@ -11,6 +11,8 @@ import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.attribute.RowRange;
+import io.tidemark.index.filter.RowFilter;
 import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.index.spi.PartitionSources;
@@ -227,14 +229,14 @@ class PartitionIndexTest {
                 for (int iteration = 0; iteration < 40; iteration++) {
                     Filter filter = RandomData.createFilter(random, iteration % 3);
                     for (long collectionId : new long[] {1, 2, 2, 3, 4}) {
-                        Rows.RowRange range = rows.getRange(collectionId);
+                        RowRange range = rows.getRange(collectionId);
                         FixedBitSet expected = new FixedBitSet(range.getRowCount());
                         for (int row = range.startRow(); row < range.endRow(); row++) {
                             if (PartitionModel.matchesFilter(filter, attributes.get((int) rows.getCommitTs(row) - 1))) {
                                 expected.set(row - range.startRow());
                             }
                         }
-                        Rows.RowFilter actual = rows.compileFilter(collectionId, filter);
+                        RowFilter actual = rows.compileFilter(collectionId, filter);
                         assertThat(actual.getBits()).as("%s", filter).isEqualTo(expected);
                         assertThat(actual.estimateRowCount()).isEqualTo(expected.cardinality());
                     }

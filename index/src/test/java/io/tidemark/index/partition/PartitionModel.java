@@ -13,6 +13,8 @@ import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.Value;
+import io.tidemark.index.attribute.RowRange;
+import io.tidemark.index.filter.RowFilter;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.stored.StoredText;
@@ -141,8 +143,8 @@ final class PartitionModel {
             Map<ByteString, StoredDocument> expected,
             Set<ByteString> visibleIds) {
         Rows rows = source.rows();
-        Rows.RowRange range = rows.getRange(collectionId);
-        Rows.RowFilter rowFilter = rows.compileFilter(collectionId, filter);
+        RowRange range = rows.getRange(collectionId);
+        RowFilter rowFilter = rows.compileFilter(collectionId, filter);
         FixedBitSet bits = rowFilter.getBits();
         int visibleCount = 0;
         for (int row = range.startRow(); row < range.endRow(); row++) {
@@ -165,7 +167,7 @@ final class PartitionModel {
     }
 
     private static void verifyEndLog(Rows rows, long collectionId, long snapshotTs) {
-        Rows.RowRange range = rows.getRange(collectionId);
+        RowRange range = rows.getRange(collectionId);
         Set<Integer> endedRows = new HashSet<>();
         for (int index = rows.countEndedRows(collectionId, snapshotTs) - 1; index >= 0; index--) {
             assertThat(endedRows.add(rows.getEndedRow(range, index))).isTrue();

@@ -9,7 +9,7 @@ import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.StringList;
 import io.tidemark.api.proto.Value;
-import io.tidemark.index.filter.AttributeTerms;
+import io.tidemark.index.attribute.AttributeTerms;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,9 @@ package io.tidemark.index.spi;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
+import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.filter.CompiledFilter;
+import io.tidemark.index.filter.RowFilter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.VectorRequest;
-import io.tidemark.index.filter.RangeKernelsTest;
+import io.tidemark.index.attribute.RangeKernelsTest;
 import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.keyword.ExtremeWeightTest;
 import io.tidemark.index.keyword.postings.DecodeKernelsTest;

@@ -5,7 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
-import io.tidemark.index.filter.FacetCounter;
+import io.tidemark.index.facet.FacetCounter;
 import io.tidemark.index.keyword.block.BlockTerms;
 import io.tidemark.index.keyword.scan.BlockFilter;
 import io.tidemark.index.keyword.scan.Bm25;

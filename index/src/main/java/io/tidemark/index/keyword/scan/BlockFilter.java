@@ -38,7 +38,7 @@ public final class BlockFilter {
 
     public RowMatches getMatches() {
         if (matches == null) {
-            matches = RowMatches.findMatches(block.rows, collectionId, filter);
+            matches = block.rows.findMatches(collectionId, filter);
         }
         return matches;
     }

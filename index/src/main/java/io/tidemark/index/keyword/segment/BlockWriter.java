@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword.segment;
 
+import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.postings.PostingBuffer;
@@ -7,7 +8,6 @@ import io.tidemark.index.keyword.postings.PostingsEncoder;
 import io.tidemark.index.keyword.segment.TermMerger.InputTerms;
 import io.tidemark.index.keyword.term.TermWords;
 import io.tidemark.index.spi.IndexComponent.Input;
-import io.tidemark.index.spi.Rows;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ final class BlockWriter {
     }
 
     /** Writes the block of the new segment's {@code sourceRange}, and returns the offset of its footer. */
-    long writeBlock(Rows.RowRange sourceRange, List<Input<Block>> inputs) throws IOException {
+    long writeBlock(RowRange sourceRange, List<Input<Block>> inputs) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             int rowCount = sourceRange.getRowCount();
             LengthOrder order = new LengthOrder(sourceRange, inputs, arena);

@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword.segment;
 
+import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.NativeLongList;
 import io.tidemark.index.io.VerifiedRead;
@@ -77,7 +78,7 @@ public final class KeywordFile {
                         inputBlocks.add(new Input<>(block, input.rowMap()));
                     }
                 }
-                Rows.RowRange range = rows.getRange(collectionId);
+                RowRange range = rows.getRange(collectionId);
                 entries.add(startRow);
                 entries.add(writer.writeBlock(range, inputBlocks));
                 startRow = range.endRow();
@@ -104,7 +105,7 @@ public final class KeywordFile {
 
     /** Returns null if the segment has no row of the collection. */
     public @Nullable SegmentBlock findBlock(long collectionId) {
-        Rows.RowRange range = rows.getRange(collectionId);
+        RowRange range = rows.getRange(collectionId);
         if (range.getRowCount() == 0) {
             return null;
         }

@@ -1,17 +1,17 @@
 package io.tidemark.index.keyword.segment;
 
+import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.postings.PostingBuffer;
 import io.tidemark.index.spi.IndexComponent.Input;
-import io.tidemark.index.spi.Rows;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 
 /** Sorts the rows of a new block by length, and maps the rows of its inputs to them. Its tables are in native memory. */
 final class LengthOrder {
-    private final Rows.RowRange sourceRange;
+    private final RowRange sourceRange;
     private final int rowBits;
 
     /** For each new row, {@code length << rowBits | rank}. */
@@ -26,7 +26,7 @@ final class LengthOrder {
     private final long[] inputStarts;
     private long totalLength;
 
-    LengthOrder(Rows.RowRange sourceRange, List<Input<Block>> inputs, Arena arena) {
+    LengthOrder(RowRange sourceRange, List<Input<Block>> inputs, Arena arena) {
         this.sourceRange = sourceRange;
         rowBits = SegmentBlock.computeRowBits(sourceRange.getRowCount());
         inputStarts = new long[inputs.size() + 1];

@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword.segment;
 
+import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.spi.Rows;
 import java.lang.foreign.Arena;
@@ -22,7 +23,7 @@ final class RecentCommits {
     private final MemorySegment ranks;
 
     /** {@code afterTs} is below the highest commit timestamp of {@code rows}. */
-    RecentCommits(Rows rows, Rows.RowRange range, long afterTs) {
+    RecentCommits(Rows rows, RowRange range, long afterTs) {
         this.afterTs = afterTs;
         maxCommitTs = rows.getMaxCommitTs();
         int bucketBits = Math.min(MAX_BUCKET_BITS, SegmentBlock.computeRowBits(range.getRowCount()));

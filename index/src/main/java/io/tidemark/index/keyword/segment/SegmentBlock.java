@@ -1,6 +1,7 @@
 package io.tidemark.index.keyword.segment;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.filter.RowOrder;
 import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.keyword.block.Block;
@@ -34,7 +35,7 @@ public final class SegmentBlock extends Block {
     /** Unique in the process. */
     public final long blockId = NEXT_BLOCK_ID.getAndIncrement();
 
-    private final Rows.RowRange sourceRange;
+    private final RowRange sourceRange;
     private final int startRow;
     private final int rowBits;
     private final long totalLength;
@@ -47,7 +48,7 @@ public final class SegmentBlock extends Block {
     /** Guarded by the monitor. */
     private @Nullable RecentCommits recentCommits;
 
-    SegmentBlock(Rows rows, Rows.RowRange sourceRange, MemorySegment body, BlockFooter footer, long hashSeed) {
+    SegmentBlock(Rows rows, RowRange sourceRange, MemorySegment body, BlockFooter footer, long hashSeed) {
         super(rows);
         this.sourceRange = sourceRange;
         startRow = sourceRange.startRow();

@@ -1,9 +1,9 @@
 package io.tidemark.index.vector.search;
 
+import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.filter.RowMatches;
 import io.tidemark.index.spi.PartitionSources.Source;
-import io.tidemark.index.spi.Rows.RowRange;
 import io.tidemark.index.vector.code.VectorSpace;
 import io.tidemark.index.vector.store.TableFinder;
 import io.tidemark.index.vector.store.VectorTable;
@@ -66,7 +66,7 @@ final class PartitionView {
     List<SourceMatches> findMatches(@Nullable CompiledFilter filter) {
         List<SourceMatches> matches = new ArrayList<>(views.size());
         for (SourceView view : views) {
-            RowMatches rows = filter == null ? null : RowMatches.findMatches(view.rows(), scope.collectionId(), filter);
+            RowMatches rows = filter == null ? null : view.rows().findMatches(scope.collectionId(), filter);
             if (rows == null || rows.estimateRowCount() > 0) {
                 matches.add(new SourceMatches(view, rows));
             }

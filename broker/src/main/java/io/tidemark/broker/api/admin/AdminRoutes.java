@@ -1,0 +1,50 @@
+package io.tidemark.broker.api.admin;
+
+import io.helidon.http.Method;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.Command;
+import io.tidemark.broker.catalog.Futures;
+import io.tidemark.broker.http.Exchange;
+import io.tidemark.broker.http.JsonRoute;
+import io.tidemark.broker.json.JsonBody;
+import io.tidemark.broker.status.StatusResponse;
+import io.tidemark.query.route.ReaderPool;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The handlers for operators: status, probes, indexing control and topology. */
+public record AdminRoutes(ControllerClient controller, ReaderPool readers, Runnable readinessCheck) {
+    public List<JsonRoute> listRoutes() {
+        List<JsonRoute> routes = new ArrayList<>(List.of(
+                new JsonRoute(Method.GET, "/healthz", "healthz", exchange -> describeProbe("alive")),
+                new JsonRoute(Method.GET, "/readyz", "readyz", exchange -> checkReady()),
+                new JsonRoute(Method.GET, "/v1/status", "status", this::getStatus),
+                new JsonRoute(Method.POST, "/v1/admin/indexing", "set_indexing", this::setIndexing)));
+        routes.addAll(new TopologyRoutes(controller).listRoutes());
+        routes.addAll(new PurgeRoutes(controller).listRoutes());
+        routes.addAll(new LossRoutes(controller).listRoutes());
+        return routes;
+    }
+
+    private static JsonBody describeProbe(String status) {
+        return json -> json.writeStringProperty("status", status);
+    }
+
+    private JsonBody checkReady() {
+        readinessCheck.run();
+        return describeProbe("ready");
+    }
+
+    private JsonBody getStatus(Exchange exchange) {
+        ClusterStatus status = Futures.awaitController(controller.getStatus(), exchange.createDefaultDeadline());
+        return new StatusResponse(status, controller.getView(), readers);
+    }
+
+    private JsonBody setIndexing(Exchange exchange) {
+        boolean isPaused = AdminParser.parseIndexingPaused(exchange.readBody());
+        Command command = Command.newBuilder().setSetIndexingPaused(isPaused).build();
+        Futures.awaitController(controller.submitCommand(command), exchange.createDefaultDeadline());
+        return json -> json.writeBooleanProperty("paused", isPaused);
+    }
+}

@@ -1,0 +1,87 @@
+package io.tidemark.broker.api.admin;
+
+import io.helidon.http.Method;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.ChangeTopology;
+import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.Command;
+import io.tidemark.broker.catalog.Futures;
+import io.tidemark.broker.http.Exchange;
+import io.tidemark.broker.http.JsonRoute;
+import io.tidemark.broker.json.JsonBody;
+import io.tidemark.broker.status.RaftGroupsResponse;
+import java.util.Collections;
+import java.util.List;
+
+/** The handlers that drain or replace nodes and set replica and shard counts. Each returns before the controller has moved data. */
+record TopologyRoutes(ControllerClient controller) {
+    private static final List<String> DRAINABLE_ROLES = List.of(
+            Role.KEYWORD_READER.getWireName(),
+            Role.VECTOR_READER.getWireName(),
+            Role.INDEXER.getWireName(),
+            Role.BROKER.getWireName());
+
+    List<JsonRoute> listRoutes() {
+        return List.of(
+                new JsonRoute(Method.POST, "/v1/admin/drain", "drain_node", this::drainNode),
+                new JsonRoute(Method.POST, "/v1/admin/replicas", "set_replicas", this::setReplicaCounts),
+                new JsonRoute(Method.POST, "/v1/admin/replace-member", "replace_member", this::replaceMember),
+                new JsonRoute(Method.POST, "/v1/admin/log-shards", "set_log_shards", this::setLogShardCount));
+    }
+
+    private JsonBody drainNode(Exchange exchange) {
+        ChangeTopology change = TopologyParser.parseDrain(exchange.readBody());
+        ClusterStatus status = getStatus(exchange);
+        boolean isKnown = status.getTopology().getDrainingNodesList().contains(change.getNodeName())
+                || status.getCacheNodesList().contains(change.getNodeName())
+                || status.getNodesList().stream()
+                        .map(node -> node.getReport().getNode())
+                        .anyMatch(node -> node.getName().equals(change.getNodeName())
+                                && !Collections.disjoint(node.getRolesList(), DRAINABLE_ROLES));
+        if (!isKnown) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "'node' is not the name of a reader, an indexer or a broker in GET /v1/status");
+        }
+        submitChange(change, exchange);
+        return json -> {
+            json.writeStringProperty("node", change.getNodeName());
+            json.writeBooleanProperty("draining", change.getIsDraining());
+        };
+    }
+
+    private JsonBody setReplicaCounts(Exchange exchange) {
+        submitChange(TopologyParser.parseReplicaCounts(exchange.readBody()), exchange);
+        ClusterStatus status = getStatus(exchange);
+        return json -> {
+            json.writeNumberProperty("keyword", status.getTopology().getKeywordReplicaCount());
+            json.writeNumberProperty("vector", status.getTopology().getVectorReplicaCount());
+        };
+    }
+
+    private JsonBody setLogShardCount(Exchange exchange) {
+        ChangeTopology change = TopologyParser.parseLogShardCount(exchange.readBody());
+        submitChange(change, exchange);
+        return json -> json.writeNumberProperty("count", change.getLogShardCount());
+    }
+
+    private JsonBody replaceMember(Exchange exchange) {
+        ChangeTopology change = TopologyParser.parseReplacement(exchange.readBody());
+        submitChange(change, exchange);
+        return new RaftGroupsResponse(getStatus(exchange)).describeReplacement(change.getReplaceMember());
+    }
+
+    private ClusterStatus getStatus(Exchange exchange) {
+        return Futures.awaitController(controller.getStatus(), exchange.createDefaultDeadline());
+    }
+
+    private void submitChange(ChangeTopology change, Exchange exchange) {
+        Futures.awaitController(
+                controller.submitCommand(
+                        Command.newBuilder().setChangeTopology(change).build()),
+                exchange.createDefaultDeadline());
+    }
+}

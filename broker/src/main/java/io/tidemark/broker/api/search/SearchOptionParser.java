@@ -1,0 +1,127 @@
+package io.tidemark.broker.api.search;
+
+import io.tidemark.api.proto.Sort;
+import io.tidemark.api.proto.TextConditions.Match;
+import io.tidemark.broker.json.JsonInput;
+import io.tidemark.broker.query.HighlightOptions;
+import io.tidemark.broker.search.FieldSelection;
+import io.tidemark.broker.search.LaneWeights;
+import io.tidemark.broker.search.SearchMode;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonToken;
+
+/** Reads the values of search options that are more than a number or a flag. */
+final class SearchOptionParser {
+    private static final String ATTRIBUTE_PREFIX = "attributes.";
+    private static final int MAX_FIELD_COUNT = 1_000;
+    private static final int MAX_WEIGHT = 1_000;
+    private static final int MAX_SNIPPET_COUNT = 20;
+    private static final int MIN_SNIPPET_LENGTH = 10;
+    private static final int MAX_SNIPPET_LENGTH = 2_000;
+
+    private SearchOptionParser() {}
+
+    static SearchMode readMode(JsonInput input) {
+        return switch (input.readShortString()) {
+            case "hybrid" -> SearchMode.HYBRID;
+            case "keyword" -> SearchMode.KEYWORD;
+            case "vector" -> SearchMode.VECTOR;
+            default -> throw input.refuseType("hybrid, keyword or vector");
+        };
+    }
+
+    static Match readMatch(JsonInput input) {
+        return switch (input.readShortString()) {
+            case "any" -> Match.ANY;
+            case "all" -> Match.ALL;
+            case "filter" -> Match.FILTER;
+            default -> throw input.refuseType("any, all or filter");
+        };
+    }
+
+    static Sort readSort(JsonInput input) {
+        input.requireObject();
+        String field = null;
+        boolean isAscending = false;
+        for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+            switch (name) {
+                case "field" -> field = input.readAttributeName();
+                case "order" -> isAscending = !input.isNull() && readIsAscending(input);
+                default -> throw input.refuseField("field or order");
+            }
+        }
+        if (field == null) {
+            throw input.refuseValue("lacks 'field'; name an attribute");
+        }
+        return Sort.newBuilder().setField(field).setIsAscending(isAscending).build();
+    }
+
+    static LaneWeights.Overrides readWeights(JsonInput input) {
+        input.requireObject();
+        Double keyword = null;
+        Double vector = null;
+        for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+            switch (name) {
+                case "keyword" -> keyword = input.isNull() ? null : input.readNonNegativeNumber(MAX_WEIGHT);
+                case "vector" -> vector = input.isNull() ? null : input.readNonNegativeNumber(MAX_WEIGHT);
+                default -> throw input.refuseField("keyword or vector");
+            }
+        }
+        if (keyword != null && vector != null && keyword + vector == 0) {
+            throw input.refuseValue("must have a lane above 0");
+        }
+        return new LaneWeights.Overrides(keyword, vector);
+    }
+
+    static FieldSelection readFields(JsonInput input) {
+        List<String> names = input.readDistinctElements(MAX_FIELD_COUNT, SearchOptionParser::readFieldName);
+        return new FieldSelection(
+                names.contains("text"),
+                names.contains("attributes"),
+                names.stream()
+                        .filter(name -> name.startsWith(ATTRIBUTE_PREFIX))
+                        .map(name -> name.substring(ATTRIBUTE_PREFIX.length()))
+                        .collect(Collectors.toSet()),
+                names.contains("vector"));
+    }
+
+    /** Returns null for false and null. */
+    static @Nullable HighlightOptions readHighlight(JsonInput input) {
+        if (input.isNull() || input.getToken().isBoolean()) {
+            return input.readFlag() ? HighlightOptions.DEFAULT : null;
+        }
+        if (input.getToken() != JsonToken.START_OBJECT) {
+            throw input.refuseType("true, false or an object");
+        }
+        int count = HighlightOptions.DEFAULT.snippetCount();
+        int length = HighlightOptions.DEFAULT.snippetLength();
+        for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+            switch (name) {
+                case "snippet_count" -> count = input.readOptionalInteger(1, MAX_SNIPPET_COUNT, count);
+                case "snippet_length" ->
+                    length = input.readOptionalInteger(MIN_SNIPPET_LENGTH, MAX_SNIPPET_LENGTH, length);
+                default -> throw input.refuseField("snippet_count or snippet_length");
+            }
+        }
+        return new HighlightOptions(count, length);
+    }
+
+    private static boolean readIsAscending(JsonInput input) {
+        return switch (input.readShortString()) {
+            case "asc" -> true;
+            case "desc" -> false;
+            default -> throw input.refuseType("asc or desc");
+        };
+    }
+
+    private static String readFieldName(JsonInput input) {
+        String name = input.readShortString();
+        if (!name.startsWith(ATTRIBUTE_PREFIX)
+                && !List.of("text", "attributes", "vector").contains(name)) {
+            throw input.refuseType("text, attributes, attributes.NAME or vector");
+        }
+        return name;
+    }
+}

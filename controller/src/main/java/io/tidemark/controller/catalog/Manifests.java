@@ -1,0 +1,199 @@
+package io.tidemark.controller.catalog;
+
+import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.controller.proto.StateSnapshot;
+import io.tidemark.controller.proto.ViewUpdate;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The current manifest of each partition. Segments are listed by range, with history segments last. */
+public final class Manifests {
+    private static final Comparator<SegmentInfo> SEGMENT_ORDER =
+            Comparator.comparing(Manifests::isHistory).thenComparingLong(SegmentInfo::getAfterTs);
+
+    private final ObjectLedger ledger;
+    private final MergeLineage lineage;
+    private final List<PartitionManifest> manifests;
+    private long version;
+    private long mergeCount;
+    /** A lower bound on every {@code expires_ts}, so that most cuts scan no segments. */
+    private long nextExpiryTs;
+
+    public Manifests(StateSnapshot snapshot, ObjectLedger ledger, MergeLineage lineage) {
+        this.ledger = ledger;
+        this.lineage = lineage;
+        manifests = new ArrayList<>(snapshot.getView().getManifestsList());
+        version = snapshot.getView().getCut().getManifestVersion();
+        mergeCount = snapshot.getMergeCount();
+    }
+
+    /** Returns false if the edit is rejected; its new segments are then garbage and can never be added. */
+    public boolean applyEdit(ManifestEdit edit, long ts, ViewUpdate.Builder changes) {
+        if (edit.getPartition() < 0 || edit.getPartition() >= manifests.size()) {
+            return false;
+        }
+        PartitionManifest manifest = manifests.get(edit.getPartition());
+        Set<String> currentNames =
+                manifest.getSegmentsList().stream().map(SegmentInfo::getName).collect(Collectors.toSet());
+        // A repeated edit names segments that are already in use. Those must not become garbage.
+        List<SegmentInfo> newSegments = edit.getAddedSegmentsList().stream()
+                .filter(segment -> !currentNames.contains(segment.getName()) && !ledger.isRetired(segment))
+                .toList();
+        Set<String> removedNames = Set.copyOf(edit.getRemovedSegmentsList());
+        PartitionManifest edited = manifest.toBuilder()
+                .setFlushedTs(edit.getFlushedTs() == 0 ? manifest.getFlushedTs() : edit.getFlushedTs())
+                .clearSegments()
+                .addAllSegments(Stream.concat(
+                                manifest.getSegmentsList().stream()
+                                        .filter(segment -> !removedNames.contains(segment.getName())),
+                                newSegments.stream())
+                        .sorted(SEGMENT_ORDER)
+                        .toList())
+                .build();
+        if (!isAttemptValid(edit)
+                || !isFlushValid(edit, manifest, ts)
+                || newSegments.size() != edit.getAddedSegmentsCount()
+                || !currentNames.containsAll(removedNames)
+                || !hasValidRanges(edited)) {
+            newSegments.forEach(segment -> ledger.retireSegment(segment, 0));
+            return false;
+        }
+        if (!removedNames.isEmpty()) {
+            mergeCount++;
+        }
+        newSegments.forEach(this::trackExpiry);
+        lineage.recordEdit(edit, manifest, ts);
+        replaceManifest(DamageRecords.applyHorizons(edited, edit, ts), ts, changes);
+        return true;
+    }
+
+    /** Applies {@code update}, which adds no segment, to every manifest. */
+    public void updateManifests(UnaryOperator<PartitionManifest> update, long ts, ViewUpdate.Builder changes) {
+        for (PartitionManifest manifest : listManifests()) {
+            PartitionManifest updated = update.apply(manifest);
+            if (!updated.equals(manifest)) {
+                replaceManifest(updated, ts, changes);
+            }
+        }
+    }
+
+    public void expireHistorySegments(long gcHorizonTs, long ts, ViewUpdate.Builder changes) {
+        if (gcHorizonTs < nextExpiryTs) {
+            return;
+        }
+        nextExpiryTs = Long.MAX_VALUE;
+        for (PartitionManifest manifest : List.copyOf(manifests)) {
+            List<SegmentInfo> retained = manifest.getSegmentsList().stream()
+                    .filter(segment -> !isHistory(segment) || segment.getExpiresTs() > gcHorizonTs)
+                    .toList();
+            retained.forEach(this::trackExpiry);
+            if (retained.size() < manifest.getSegmentsCount()) {
+                replaceManifest(
+                        manifest.toBuilder()
+                                .clearSegments()
+                                .addAllSegments(retained)
+                                .build(),
+                        ts,
+                        changes);
+            }
+        }
+    }
+
+    public long getVersion() {
+        return version;
+    }
+
+    public long getMergeCount() {
+        return mergeCount;
+    }
+
+    public long computeMinimumFlushedTs() {
+        return manifests.stream()
+                .mapToLong(PartitionManifest::getFlushedTs)
+                .min()
+                .orElse(0);
+    }
+
+    public PartitionManifest getManifest(int partition) {
+        return manifests.get(partition);
+    }
+
+    public List<PartitionManifest> listManifests() {
+        return List.copyOf(manifests);
+    }
+
+    public List<String> listSegmentNames() {
+        return manifests.stream()
+                .flatMap(manifest -> manifest.getSegmentsList().stream())
+                .map(SegmentInfo::getName)
+                .toList();
+    }
+
+    private void replaceManifest(PartitionManifest edited, long ts, ViewUpdate.Builder changes) {
+        List<SegmentInfo> previousSegments =
+                manifests.get(edited.getPartition()).getSegmentsList();
+        PartitionManifest manifest = DamageRecords.removeObsoleteRecords(
+                previousSegments.equals(edited.getSegmentsList())
+                        ? edited
+                        : edited.toBuilder().setVersion(++version).build());
+        previousSegments.stream()
+                .filter(segment -> !edited.getSegmentsList().contains(segment))
+                .forEach(segment -> ledger.retireSegment(segment, ts));
+        manifests.set(manifest.getPartition(), manifest);
+        PartitionManifest.Builder difference = manifest.toBuilder().clearSegments();
+        for (SegmentInfo segment : manifest.getSegmentsList()) {
+            difference.addSegments(
+                    previousSegments.contains(segment)
+                            ? SegmentInfo.newBuilder()
+                                    .setName(segment.getName())
+                                    .build()
+                            : segment);
+        }
+        changes.addManifests(difference);
+    }
+
+    private void trackExpiry(SegmentInfo segment) {
+        if (isHistory(segment)) {
+            nextExpiryTs = Math.min(nextExpiryTs, segment.getExpiresTs());
+        }
+    }
+
+    /** An object of any other attempt may already have been collected as an orphan. */
+    private boolean isAttemptValid(ManifestEdit edit) {
+        String prefix = "a" + edit.getAttemptId() + "-";
+        return ledger.isAttemptActive(edit.getAttemptId())
+                && edit.getAddedSegmentsList().stream()
+                        .allMatch(segment -> segment.getName().startsWith(prefix));
+    }
+
+    private static boolean isFlushValid(ManifestEdit edit, PartitionManifest manifest, long ts) {
+        return edit.getFlushedTs() == 0
+                || (edit.getExpectedFlushedTs() == manifest.getFlushedTs()
+                        && edit.getFlushedTs() >= manifest.getFlushedTs()
+                        && edit.getFlushedTs() < ts);
+    }
+
+    private static boolean hasValidRanges(PartitionManifest manifest) {
+        long throughTs = 0;
+        for (SegmentInfo segment : manifest.getSegmentsList()) {
+            if (!isHistory(segment)) {
+                if (segment.getAfterTs() < throughTs) {
+                    return false;
+                }
+                throughTs = segment.getThroughTs();
+            }
+        }
+        return throughTs <= manifest.getFlushedTs();
+    }
+
+    private static boolean isHistory(SegmentInfo segment) {
+        return segment.getExpiresTs() != 0;
+    }
+}

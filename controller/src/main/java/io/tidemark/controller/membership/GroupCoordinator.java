@@ -1,0 +1,139 @@
+package io.tidemark.controller.membership;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.ChangeTopology;
+import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.GroupMembership;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.api.proto.NodeReport;
+import io.tidemark.controller.placement.NodeRegistry;
+import io.tidemark.controller.proto.Request;
+import io.tidemark.controller.state.ControllerState;
+import io.tidemark.node.LogShardCapacity;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives the leader its decisions about Raft groups. They depend on heartbeats, so they are made before a proposal. */
+public final class GroupCoordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupCoordinator.class);
+
+    private final NodeRegistry registry;
+    private final GroupMonitor monitor;
+    private final ReplacementPlanner replacementPlanner;
+    private int unmetShardCount;
+
+    public GroupCoordinator(NodeRegistry registry, List<String> commandLineControllers, LongSupplier monotonicMicros) {
+        this.registry = registry;
+        this.monitor = new GroupMonitor(commandLineControllers, monotonicMicros);
+        this.replacementPlanner = new ReplacementPlanner(monitor);
+    }
+
+    public void recordHeartbeat(NodeReport report) {
+        monitor.recordHeartbeat(report);
+    }
+
+    /** Returns the request to propose, or throws {@link TidemarkException} if the nodes cannot carry it out. */
+    public Request prepareCommand(ControllerState state, Request request) {
+        ChangeTopology change = request.getCommand().getCommand().getChangeTopology();
+        if (change.getLogShardCount() > 0) {
+            checkShardCount(state, change.getLogShardCount());
+        }
+        if (!change.hasReplaceMember()) {
+            return request;
+        }
+        Request.Builder prepared = request.toBuilder();
+        prepared.getCommandBuilder()
+                .getCommandBuilder()
+                .getChangeTopologyBuilder()
+                .addAllMemberships(
+                        replacementPlanner.startReplacement(monitor.listGroups(state), change.getReplaceMember()));
+        return prepared.build();
+    }
+
+    /** Returns the memberships that are due to change. */
+    public List<GroupMembership> planMemberships(ControllerState state) {
+        List<GroupMembership> groups = monitor.listGroups(state);
+        return groups.stream()
+                .map(replacementPlanner::advanceReplacement)
+                .filter(group -> !groups.contains(group))
+                .toList();
+    }
+
+    /** Returns as many of the missing shards as the log nodes have memory for. */
+    public List<LogShard> planShards(ControllerState state, int shardCount) {
+        List<NodeInfo> nodes = removeReplacedNodes(state, registry.listSettledNodes(Role.LOG));
+        List<LogShard> shards = LogShardPlanner.planShards(nodes, state.listLogShards(), shardCount);
+        int reachedCount = state.listLogShards().size() + shards.size();
+        if (reachedCount < shardCount
+                && nodes.size() >= LogShardPlanner.MEMBER_COUNT
+                && unmetShardCount != shardCount) {
+            unmetShardCount = shardCount;
+            LOG.error("{}", describeShortage("log_shard_count", shardCount, nodes, reachedCount));
+        }
+        return shards;
+    }
+
+    /** Adds the groups, and removes the stopped nodes that were replaced. */
+    public ClusterStatus completeStatus(ControllerState state, ClusterStatus status) {
+        Set<String> replacedAddresses = listReplacedAddresses(state);
+        return status.toBuilder()
+                .clearNodes()
+                .addAllNodes(status.getNodesList().stream()
+                        .filter(node -> node.getIsAlive()
+                                || !replacedAddresses.contains(
+                                        node.getReport().getNode().getAddress()))
+                        .toList())
+                .addAllRaftGroups(monitor.listGroups(state).stream()
+                        .map(monitor::buildStatus)
+                        .toList())
+                .build();
+    }
+
+    private void checkShardCount(ControllerState state, int shardCount) {
+        List<NodeInfo> nodes = removeReplacedNodes(state, registry.listLiveNodes(Role.LOG));
+        List<LogShard> existingShards = state.listLogShards();
+        int reachedCount = existingShards.size()
+                + LogShardPlanner.planShards(nodes, existingShards, shardCount).size();
+        if (reachedCount >= shardCount) {
+            return;
+        }
+        if (nodes.size() < LogShardPlanner.MEMBER_COUNT) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "A new log shard needs " + LogShardPlanner.MEMBER_COUNT + " log nodes, but " + nodes.size()
+                            + " are alive");
+        }
+        throw new TidemarkException(
+                ErrorCode.INVALID_REQUEST, describeShortage("count", shardCount, nodes, reachedCount));
+    }
+
+    private static String describeShortage(String name, int shardCount, List<NodeInfo> nodes, int reachedCount) {
+        return name + " is " + shardCount + ", but the " + nodes.size() + " live log nodes have memory for "
+                + reachedCount + " shards. " + LogShardCapacity.ADVICE + "; raise it, or start more log nodes";
+    }
+
+    /** A replaced node is about to be stopped, so it gets no new shard. */
+    private List<NodeInfo> removeReplacedNodes(ControllerState state, List<NodeInfo> nodes) {
+        Set<String> replacedAddresses = listReplacedAddresses(state);
+        return nodes.stream()
+                .filter(node -> !replacedAddresses.contains(node.getAddress()))
+                .toList();
+    }
+
+    private Set<String> listReplacedAddresses(ControllerState state) {
+        List<GroupMembership> groups = monitor.listGroups(state);
+        Set<String> addresses = new HashSet<>();
+        groups.forEach(group -> group.getMembersList().forEach(member -> addresses.add(member.getAddress())));
+        groups.forEach(
+                group -> Memberships.listAddresses(group, Memberships.ACTIVE).forEach(addresses::remove));
+        return addresses;
+    }
+}

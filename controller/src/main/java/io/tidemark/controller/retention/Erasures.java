@@ -1,0 +1,311 @@
+package io.tidemark.controller.retention;
+
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.Assignments;
+import io.tidemark.api.cluster.ErasurePlans;
+import io.tidemark.api.cluster.Partitioning;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.ErasurePlan;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.Topology;
+import io.tidemark.controller.catalog.Manifests;
+import io.tidemark.controller.proto.Erasure;
+import io.tidemark.controller.proto.ErasureDecisions;
+import io.tidemark.controller.proto.ErasureSnapshot;
+import io.tidemark.controller.proto.Placement;
+import io.tidemark.controller.proto.StateSnapshot;
+import io.tidemark.controller.proto.ViewUpdate;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pending erasures, and the plan that they give the nodes. An erasure waits for the GC horizon, then for the merges of
+ * its partitions, and then for the leader's decision that every node has deleted its files.
+ */
+public final class Erasures {
+    /** Applies separately to pending purges, pending scheduled erasures and the remembered complete purges. */
+    static final int MAX_ERASURE_COUNT = 1_000;
+
+    private final int partitionCount;
+    /** Oldest first. */
+    private final List<Erasure> pending;
+    /** The drops above {@link #erasedThroughTs}, oldest first. */
+    private final List<ErasureSnapshot.Drop> drops;
+
+    private final Set<String> cacheNodes;
+    private final Queue<Long> completedPurgeTimestamps = EvictingQueue.create(MAX_ERASURE_COUNT);
+    private final ErasurePlan.Builder plan;
+    private boolean hasPlanChanged;
+    /** The plan has the targets of the erasures through this timestamp. */
+    private long plannedThroughTs;
+
+    private long firstTs;
+    private long scheduledTs;
+    private long erasedThroughTs;
+
+    public Erasures(StateSnapshot snapshot) {
+        ErasureSnapshot stored = snapshot.getErasures();
+        partitionCount = snapshot.getView().getGenesis().getPartitionCount();
+        pending = new ArrayList<>(stored.getPendingList());
+        drops = new ArrayList<>(stored.getDropsList());
+        cacheNodes = new TreeSet<>(stored.getCacheNodesList());
+        completedPurgeTimestamps.addAll(stored.getCompletedPurgeTimestampsList());
+        plan = snapshot.getView().getErasurePlan().toBuilder();
+        plannedThroughTs = snapshot.getView().getGcHorizonTs();
+        firstTs = stored.getFirstTs();
+        scheduledTs = stored.getScheduledTs();
+        erasedThroughTs = stored.getErasedThroughTs();
+        recordPlacement(snapshot.getView().getPlacement());
+    }
+
+    List<Erasure> listPending() {
+        return List.copyOf(pending);
+    }
+
+    boolean isPurgeComplete(long ts) {
+        return completedPurgeTimestamps.contains(ts);
+    }
+
+    /** Returns the names of the readers and indexers whose disks may hold segments. */
+    List<String> listCacheNodes() {
+        return List.copyOf(cacheNodes);
+    }
+
+    /** Returns when the latest scheduled erasure began, or else when the schedule did. */
+    long getScheduledTs() {
+        return Math.max(firstTs, scheduledTs);
+    }
+
+    /** Returns the timestamp from which {@code max_erasure_delay} counts for the oldest data that may remain. */
+    long getDelayStartTs() {
+        return Math.max(firstTs, erasedThroughTs);
+    }
+
+    long getErasedThroughTs() {
+        return erasedThroughTs;
+    }
+
+    long getFlushTs() {
+        return plan.getFlushTs();
+    }
+
+    public long getLatestCleanupTs() {
+        return Iterables.getLast(plan.getCleanupTimestampsList(), 0L);
+    }
+
+    public ErasurePlan getPlan() {
+        return plan.build();
+    }
+
+    public void recordDrop(Collection collection, long ts) {
+        drops.add(ErasureSnapshot.Drop.newBuilder()
+                .setCollection(collection)
+                .setTs(ts)
+                .build());
+    }
+
+    public void recordPlacement(Placement placement) {
+        placement.getAssignmentsList().stream()
+                .filter(assignment -> !Assignments.isBroker(assignment))
+                .forEach(assignment -> cacheNodes.add(assignment.getNode().getName()));
+    }
+
+    /** The disk of a node that is drained and then stopped is the operator's to erase. */
+    public void removeDrainedNodes(Topology topology, Placement placement) {
+        topology.getDrainingNodesList().forEach(cacheNodes::remove);
+        recordPlacement(placement);
+    }
+
+    /**
+     * Covers the partitions of the live and the dropped collections with {@code name}, and returns those collections. If
+     * there is none, it covers all partitions, because the name of an earlier drop is no longer known.
+     */
+    public List<Collection> startPurge(String name, @Nullable Collection live, long ts, List<LogShard> shards) {
+        if (pending.stream().filter(Erasure::getIsPurge).count() >= MAX_ERASURE_COUNT) {
+            throw new TidemarkException(
+                    ErrorCode.OVERLOADED,
+                    "The cluster has its maximum of " + MAX_ERASURE_COUNT
+                            + " pending purges; wait for one to complete");
+        }
+        List<Collection> collections = Stream.concat(
+                        Stream.ofNullable(live), drops.stream().map(ErasureSnapshot.Drop::getCollection))
+                .filter(collection -> collection.getName().equals(name))
+                .toList();
+        BitSet partitions = new BitSet();
+        partitions.set(0, partitionCount, collections.isEmpty());
+        collections.forEach(collection -> streamPartitions(collection).forEach(partitions::set));
+        // The timestamp identifies a purge, so those of one cut are combined.
+        if (!pending.isEmpty() && pending.getLast().getTs() == ts) {
+            partitions.or(getPartitions(pending.removeLast()));
+        }
+        pending.add(startErasure(ts, partitions, shards).setIsPurge(true).build());
+        return collections;
+    }
+
+    /** Must follow the commands of the cut. */
+    public void applyDecisions(ErasureDecisions decisions, long ts, long gcHorizonTs, List<LogShard> shards) {
+        Set<Long> purgeTimestamps = Set.copyOf(decisions.getCompletedPurgeTimestampsList());
+        completedPurgeTimestamps.addAll(decisions.getCompletedPurgeTimestampsList());
+        erasedThroughTs = Math.max(erasedThroughTs, decisions.getErasedThroughTs());
+        pending.removeIf(erasure ->
+                erasure.getIsPurge() ? purgeTimestamps.contains(erasure.getTs()) : erasure.getTs() <= erasedThroughTs);
+        drops.removeIf(drop -> drop.getTs() <= erasedThroughTs);
+        if (decisions.getRequiresFlush()) {
+            requireFlush(ts);
+        }
+        if (decisions.getSplitThroughTs() > gcHorizonTs) {
+            splitErasures(decisions.getSplitThroughTs(), gcHorizonTs);
+        }
+        if (decisions.getStartsScheduledErasure()) {
+            startScheduledErasure(ts, shards);
+        }
+    }
+
+    /** Adds an erasure at the pinned GC horizon, because a pin must not keep what was deleted before its snapshot. */
+    private void splitErasures(long throughTs, long gcHorizonTs) {
+        long coveredTs = erasedThroughTs;
+        for (Erasure erasure : listScheduled()) {
+            if (erasure.getTs() <= gcHorizonTs) {
+                coveredTs = erasure.getTs();
+            } else if (erasure.getTs() <= throughTs) {
+                pending.set(
+                        pending.indexOf(erasure),
+                        erasure.toBuilder().setIsSplit(true).build());
+                if (coveredTs < gcHorizonTs) {
+                    pending.add(erasure.toBuilder().setTs(gcHorizonTs).build());
+                    coveredTs = gcHorizonTs;
+                    plannedThroughTs = Math.min(plannedThroughTs, gcHorizonTs - 1);
+                }
+            }
+        }
+        pending.sort(Comparator.comparingLong(Erasure::getTs));
+    }
+
+    private List<Erasure> listScheduled() {
+        return pending.stream().filter(erasure -> !erasure.getIsPurge()).toList();
+    }
+
+    private void startScheduledErasure(long ts, List<LogShard> shards) {
+        List<Erasure> scheduled = listScheduled();
+        if (scheduled.size() >= MAX_ERASURE_COUNT) {
+            // The new erasure covers everything that this one does.
+            pending.remove(scheduled.getLast());
+        }
+        BitSet partitions = new BitSet();
+        partitions.set(0, partitionCount);
+        pending.add(startErasure(ts, partitions, shards).build());
+        scheduledTs = ts;
+    }
+
+    /** The shards close their open files now, so that those hold no later record when the log retention has passed. */
+    private Erasure.Builder startErasure(long ts, BitSet partitions, List<LogShard> shards) {
+        Erasure.Builder erasure =
+                Erasure.newBuilder().setTs(ts).setPartitions(ByteString.copyFrom(partitions.toByteArray()));
+        shards.forEach(shard -> erasure.putLogIndexes(shard.getId(), shard.getSequencedIndex()));
+        plan.putAllLogIndexes(erasure.getLogIndexesMap());
+        hasPlanChanged = true;
+        return erasure;
+    }
+
+    /** Ends each cut. Adds the plan to {@code changes} if it has changed. */
+    public void advanceErasures(long gcHorizonTs, Manifests manifests, long ts, ViewUpdate.Builder changes) {
+        for (int index = 0; index < pending.size() && pending.get(index).getTs() <= gcHorizonTs; index++) {
+            Erasure erasure = pending.get(index);
+            boolean isNewlyDue = erasure.getTs() > plannedThroughTs;
+            if (isNewlyDue) {
+                addTargets(erasure);
+            }
+            if (erasure.getCleanupTs() == 0
+                    && (isNewlyDue || changes.getManifestsCount() > 0)
+                    && streamUnmergedPartitions(erasure, manifests).findAny().isEmpty()) {
+                pending.set(index, erasure.toBuilder().setCleanupTs(ts).build());
+                plan.clearCleanupTimestamps();
+                pending.stream()
+                        .mapToLong(Erasure::getCleanupTs)
+                        .filter(cleanupTs -> cleanupTs != 0)
+                        .sorted()
+                        .distinct()
+                        .forEach(plan::addCleanupTimestamps);
+                hasPlanChanged = true;
+            }
+        }
+        plannedThroughTs = gcHorizonTs;
+        firstTs = firstTs == 0 ? ts : firstTs;
+        if (hasPlanChanged) {
+            hasPlanChanged = false;
+            changes.setErasurePlan(plan);
+        }
+    }
+
+    private void addTargets(Erasure erasure) {
+        long[] droppedTimestamps = new long[partitionCount];
+        drops.stream()
+                .takeWhile(drop -> drop.getTs() <= erasure.getTs())
+                .forEach(drop -> streamPartitions(drop.getCollection())
+                        .forEach(partition -> droppedTimestamps[partition] = drop.getTs()));
+        getPartitions(erasure).stream()
+                .forEach(partition -> plan.putTargets(
+                        partition,
+                        createTarget(erasure, Math.max(getDroppedTs(partition), droppedTimestamps[partition]))));
+        requireFlush(erasure.getTs());
+    }
+
+    private void requireFlush(long ts) {
+        plan.setFlushTs(Math.max(plan.getFlushTs(), ts));
+        hasPlanChanged = true;
+    }
+
+    /** Returns the partitions that need a flush or a merge for {@code erasure}, whatever later erasures need. */
+    IntStream streamUnmergedPartitions(Erasure erasure, Manifests manifests) {
+        return getPartitions(erasure).stream().filter(partition -> {
+            PartitionManifest manifest = manifests.getManifest(partition);
+            ErasurePlan.Target target = createTarget(erasure, Math.min(getDroppedTs(partition), erasure.getTs()));
+            return manifest.getFlushedTs() < erasure.getTs()
+                    || !ErasurePlans.selectMergeInputs(manifest, target).isEmpty();
+        });
+    }
+
+    private long getDroppedTs(int partition) {
+        return plan.getTargetsOrDefault(partition, ErasurePlan.Target.getDefaultInstance())
+                .getDroppedTs();
+    }
+
+    private static ErasurePlan.Target createTarget(Erasure erasure, long droppedTs) {
+        return ErasurePlan.Target.newBuilder()
+                .setErasureTs(erasure.getTs())
+                .setDroppedTs(droppedTs)
+                .build();
+    }
+
+    private IntStream streamPartitions(Collection collection) {
+        return IntStream.of(Partitioning.listPartitions(collection, partitionCount));
+    }
+
+    private static BitSet getPartitions(Erasure erasure) {
+        return BitSet.valueOf(erasure.getPartitions().asReadOnlyByteBuffer());
+    }
+
+    public void writeSnapshot(StateSnapshot.Builder snapshot) {
+        snapshot.setErasures(ErasureSnapshot.newBuilder()
+                .addAllPending(pending)
+                .addAllDrops(drops)
+                .addAllCacheNodes(cacheNodes)
+                .addAllCompletedPurgeTimestamps(completedPurgeTimestamps)
+                .setFirstTs(firstTs)
+                .setScheduledTs(scheduledTs)
+                .setErasedThroughTs(erasedThroughTs));
+    }
+}

@@ -1,0 +1,381 @@
+package io.tidemark.controller.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.ChangeTopology;
+import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.CommandResult;
+import io.tidemark.api.proto.ConfirmDeletion;
+import io.tidemark.api.proto.DamagedObject;
+import io.tidemark.api.proto.ErasurePlan;
+import io.tidemark.api.proto.ErasureStatus;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.api.proto.NodeReport;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.Pin;
+import io.tidemark.api.proto.ReportDamage;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.api.proto.ShardReport;
+import io.tidemark.controller.ControllerFixtures;
+import io.tidemark.controller.proto.CommandId;
+import io.tidemark.controller.proto.Entry;
+import io.tidemark.controller.proto.Genesis;
+import io.tidemark.controller.proto.IdentifiedCommand;
+import io.tidemark.controller.proto.Placement;
+import io.tidemark.controller.proto.Reply;
+import io.tidemark.controller.state.ControllerState;
+import io.tidemark.node.Settings;
+import io.tidemark.testsupport.ExpectedFailure;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Every entry is applied to a state that was restored from a snapshot, and to one that never was. */
+class ErasuresTest {
+    private static final Settings SETTINGS = Settings.parseOverrides(Map.of("max_pinned_log_mib", "1"));
+    private static final NodeInfo READER =
+            NodeInfo.newBuilder().setName("reader").addRoles("keyword-reader").build();
+    private static final NodeInfo LOG_NODE =
+            NodeInfo.newBuilder().setName("log").setAddress("log:1").build();
+
+    private final ControllerState state = ControllerState.createCluster(
+            Genesis.newBuilder().setPartitionCount(2).build());
+    private final NodeReport.Builder reader = NodeReport.newBuilder().setNode(READER);
+    private final NodeReport.Builder logNode = NodeReport.newBuilder().setNode(LOG_NODE);
+    private boolean isReaderAlive = true;
+    private long clockTs = 1_800_000_000_000_000L;
+    private long nextRequestId;
+    private long lastLogIndex = -1;
+
+    @BeforeEach
+    void createCluster() {
+        applyEntry(createEntry()
+                .addNewLogShards(LogShard.newBuilder()
+                        .addMembers("log:1")
+                        .setSequencedIndex(-1)
+                        .setTruncatedIndex(-1))
+                .setPlacement(Placement.newBuilder()
+                        .addAssignments(Assignment.newBuilder().setNode(READER))));
+        executeCommand(ControllerFixtures.beginAttempt("indexer"));
+        executeCommand(ControllerFixtures.createCollection("first", 1));
+        executeCommand(ControllerFixtures.createCollection("second", 1));
+    }
+
+    @Test
+    void purgeOfADroppedCollectionWaitsForEachLocation() {
+        appendLogEntry(100);
+        flushPartitions(createSegment("a1-old"));
+        executeCommand(ControllerFixtures.dropCollection(1));
+        long purgeTs = startPurge("first").getTs();
+        assertThat(listBlockers(purgeTs)).containsExactly("RETENTION snapshot_retention", "RETENTION log_retention");
+
+        advanceClock(Duration.ofMinutes(11));
+        assertThat(getPlan().getTargetsMap()).containsOnlyKeys(0);
+        flushPartitions();
+        assertThat(listBlockers(purgeTs)).containsExactly("NODE log", "SEGMENTS ");
+
+        logNode.putErasedLogIndexes(0, lastLogIndex);
+        executeCommand(ControllerFixtures.editManifest(ManifestEdit.newBuilder()
+                .setAttemptId(1)
+                .addRemovedSegments("a1-old")
+                .addAddedSegments(createSegment("a1-new"))));
+        assertThat(listBlockers(purgeTs)).containsExactly("OBJECT_STORE ", "NODE reader");
+
+        executeCommand(Command.newBuilder()
+                .setConfirmDeletion(ConfirmDeletion.newBuilder().addObjectKeys("a1-old.rows"))
+                .build());
+        reader.putCleanedTs("keyword-reader", state.getLatestTs());
+        logNode.putGarbageCollectionFailures("unfinished_uploads", "AccessDenied");
+        assertThat(listBlockers(purgeTs)).containsExactly("OBJECT_STORE ");
+
+        logNode.clearGarbageCollectionFailures();
+        reader.clearCleanedTs();
+        isReaderAlive = false;
+        assertThat(listBlockers(purgeTs)).containsExactly("ABSENT_NODE reader");
+
+        executeCommand(Command.newBuilder()
+                .setChangeTopology(
+                        ChangeTopology.newBuilder().setNodeName("reader").setIsDraining(true))
+                .build());
+        advanceClock(Duration.ZERO);
+        isReaderAlive = true;
+        assertThat(listBlockers(purgeTs)).isEmpty();
+        assertThatThrownBy(() -> listBlockers(purgeTs + 1)).hasMessageContaining("is not that of a pending purge");
+    }
+
+    @Test
+    void purgeRequiresAFlushBeforeTheRetentionsHavePassed() {
+        long purgeTs = startPurge("first").getTs();
+        advanceClock(Duration.ofSeconds(4));
+        long flushTs = getPlan().getFlushTs();
+        assertThat(flushTs).isGreaterThan(purgeTs);
+        advanceClock(Duration.ofSeconds(4));
+        assertThat(getPlan().getFlushTs()).isEqualTo(flushTs);
+    }
+
+    @Test
+    void purgeNamesDamageThatHoldsTheLogFromAnotherPartition() {
+        appendLogEntry(100);
+        flushPartitions(createSegment("a1-damaged"));
+        executeCommand(Command.newBuilder()
+                .setReportDamage(ReportDamage.newBuilder()
+                        .addDamagedObjects(DamagedObject.newBuilder().setKey("a1-damaged.rows")))
+                .build());
+        long purgeTs = startPurge("second").getTs();
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        reader.putCleanedTs("keyword-reader", state.getLatestTs());
+        assertThat(listBlockers(purgeTs)).containsExactly("DAMAGE ", "NODE log");
+
+        logNode.putErasedLogIndexes(0, lastLogIndex);
+        assertThat(listBlockers(purgeTs)).isEmpty();
+    }
+
+    @Test
+    void purgeCoversAnEarlierCollectionOfItsNameAndAllPartitionsForAnUnknownName() {
+        assertThat(startPurge("unknown").hasCollection()).isFalse();
+        advanceClock(Duration.ofMinutes(6));
+        assertThat(getPlan().getTargetsMap()).containsOnlyKeys(0, 1);
+
+        executeCommand(ControllerFixtures.dropCollection(2));
+        executeCommand(ControllerFixtures.createCollection("second", 1));
+        long purgeTs = startPurge("second").getTs();
+        advanceClock(Duration.ofMinutes(6));
+        assertThat(getPlan().getTargetsMap().values()).allMatch(target -> target.getErasureTs() == purgeTs);
+    }
+
+    @Test
+    void schedulesTwoErasuresADayThatDoNotWaitForAbsentNodes() {
+        isReaderAlive = false;
+        Set<Long> erasedTimestamps = new HashSet<>();
+        for (int step = 0; step < 50 * 6; step++) {
+            advanceClock(Duration.ofMinutes(10));
+            flushPartitions();
+            assertThat(getStatus().hasOverdueErasure()).isFalse();
+            erasedTimestamps.add(getStatus().getErasedThroughTs());
+        }
+        assertThat(erasedTimestamps).filteredOn(ts -> ts != 0).hasSize(4);
+    }
+
+    @Test
+    void aTightScheduleLeavesTimeForTheHoldOfReplacedObjects() {
+        Settings settings = Settings.parseOverrides(Map.of("max_erasure_delay", "15m"));
+        // snapshot_retention and the hold take 14 minutes, and the merges get half of the rest.
+        advanceClock(Duration.ofSeconds(30));
+        Entry.Builder entry = createEntry();
+        state.assessErasures(listNodes(), settings).addDecisions(entry);
+        assertThat(entry.getErasureDecisions().getStartsScheduledErasure()).isTrue();
+    }
+
+    @Test
+    void aScheduledErasureIsIncompleteWhileUploadsCannotBeAborted() {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        logNode.putGarbageCollectionFailures("unfinished_uploads", "AccessDenied");
+        for (int hour = 0; hour < 26; hour++) {
+            advanceClock(Duration.ofHours(1));
+            flushPartitions();
+        }
+        assertThat(getStatus().getErasedThroughTs()).isZero();
+        assertThat(getStatus().getOverdueErasure().getBlockers(0).getMessage()).contains("AccessDenied");
+
+        logNode.clearGarbageCollectionFailures();
+        advanceClock(Duration.ZERO);
+        assertThat(getStatus().getErasedThroughTs()).isPositive();
+    }
+
+    @Test
+    void purgeWaitsForLogFilesOnANodeThatIsNoMember() {
+        appendLogEntry(100);
+        long purgeTs = startPurge("first").getTs();
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        logNode.putErasedLogIndexes(0, lastLogIndex);
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE).putErasedLogIndexes(0, -1);
+        assertThat(listBlockers(purgeTs)).containsExactly("NODE reader");
+
+        reader.clearErasedLogIndexes();
+        assertThat(listBlockers(purgeTs)).isEmpty();
+    }
+
+    @Test
+    void pinDelaysOnlyTheErasureOfLaterDeletions() {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        long pinnedTs = state.getLatestTs();
+        for (int hour = 0; hour < 26; hour++) {
+            executeCommand(ControllerFixtures.setPin(
+                    "export", pinnedTs, Duration.ofHours(2).toMillis()));
+            advanceClock(Duration.ofHours(1));
+            flushPartitions();
+        }
+        assertThat(getStatus().getErasedThroughTs()).isEqualTo(pinnedTs);
+        assertThat(getStatus().getOverdueErasure().getBlockersList())
+                .extracting(ErasureStatus.Blocker::getName)
+                .containsExactly("export");
+    }
+
+    @Test
+    void pinHoldsChangesUntilTheyExceedTheLimit() {
+        flushPartitions();
+        reportInventory();
+        Command olderPin = createChangePin("older");
+        executeCommand(olderPin);
+        appendLogEntry(600 << 10);
+        long firstWriteTs = state.getLatestTs();
+        executeCommand(createChangePin("newer"));
+        appendLogEntry(424 << 10);
+        flushPartitions();
+        advanceClock(Duration.ofMinutes(11));
+        // What log_retention keeps anyway does not count.
+        appendLogEntry(1);
+        flushPartitions();
+        reportInventory();
+        assertThat(state.buildFullView(0).getLogTruncatedTs()).isZero();
+
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        reportInventory();
+        assertThat(state.buildFullView(0).getLogTruncatedTs()).isEqualTo(firstWriteTs);
+        assertThat(getStatus().getPinsList())
+                .hasSize(2)
+                .filteredOn(Pin::getHoldsChanges)
+                .extracting(Pin::getPinId)
+                .containsExactly("newer");
+        assertThat(executeCommand(olderPin).getFailure().getMessage()).contains("max_pinned_log_mib");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "limits/k57_other_writes_end_pinned_feed", message = "pins that hold changes")
+    void pinOutlastsTheWritesOfOtherCollections() {
+        flushPartitions();
+        reportInventory();
+        // A pin cannot name its collection yet, so this one stands for the export of a collection without writes.
+        executeCommand(createChangePin("export"));
+        appendLogEntry(2 << 20);
+        flushPartitions();
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        reportInventory();
+
+        assertThat(getStatus().getPinsList())
+                .filteredOn(Pin::getHoldsChanges)
+                .as("pins that hold changes")
+                .hasSize(1);
+    }
+
+    private void reportInventory() {
+        executeCommand(ControllerFixtures.reportInventory(state.getLatestTs()));
+    }
+
+    private Command createChangePin(String id) {
+        Command.Builder command =
+                ControllerFixtures.setPin(
+                        id, state.getLatestTs(), Duration.ofHours(1).toMillis())
+                        .toBuilder();
+        command.getSetPinBuilder().setHoldsChanges(true);
+        return command.build();
+    }
+
+    private SegmentInfo createSegment(String name) {
+        return ControllerFixtures.createSegment(name, 0, 1)
+                .setMinEndTs(Long.MAX_VALUE)
+                .setGcHorizonTs(state.buildFullView(0).getGcHorizonTs())
+                .build();
+    }
+
+    /** Adds {@code segments} to partition 0. */
+    private void flushPartitions(SegmentInfo... segments) {
+        for (PartitionManifest manifest : state.listManifests()) {
+            executeCommand(ControllerFixtures.editManifest(ManifestEdit.newBuilder()
+                    .setAttemptId(1)
+                    .setPartition(manifest.getPartition())
+                    .setExpectedFlushedTs(manifest.getFlushedTs())
+                    .setFlushedTs(state.getLatestTs())
+                    .addAllAddedSegments(manifest.getPartition() == 0 ? List.of(segments) : List.of())));
+        }
+    }
+
+    /** The report also covers an earlier, sequenced entry, as it does if the shard has not seen the latest cut. */
+    private void appendLogEntry(int sizeBytes) {
+        lastLogIndex++;
+        applyEntry(createEntry()
+                .addShardReports(ShardReport.newBuilder()
+                        .setLastIndex(lastLogIndex)
+                        .setNextSequence(lastLogIndex + 1)
+                        .addEntrySizes(1 << 20)
+                        .addEntrySizes(sizeBytes)));
+    }
+
+    private CommandResult startPurge(String name) {
+        return executeCommand(Command.newBuilder().setStartPurge(name).build()).getCommandResult();
+    }
+
+    private List<String> listBlockers(long purgeTs) {
+        return state.assessErasures(listNodes(), SETTINGS).getPurge(purgeTs).getBlockersList().stream()
+                .map(blocker -> blocker.getKind() + " " + blocker.getName())
+                .toList();
+    }
+
+    private ErasurePlan getPlan() {
+        return state.buildFullView(0).getErasurePlan();
+    }
+
+    private ClusterStatus getStatus() {
+        return state.buildStatus(listNodes(), SETTINGS);
+    }
+
+    private List<ClusterStatus.Node> listNodes() {
+        return List.of(
+                ClusterStatus.Node.newBuilder()
+                        .setReport(reader)
+                        .setIsAlive(isReaderAlive)
+                        .build(),
+                ClusterStatus.Node.newBuilder()
+                        .setReport(logNode)
+                        .setIsAlive(true)
+                        .build());
+    }
+
+    private void advanceClock(Duration duration) {
+        clockTs += TimeUnit.MICROSECONDS.convert(duration);
+        applyEntry(createEntry());
+        Entry.Builder entry = createEntry();
+        state.assessErasures(listNodes(), SETTINGS).addDecisions(entry);
+        applyEntry(entry);
+    }
+
+    private Reply executeCommand(Command command) {
+        return applyEntry(createEntry()
+                        .addCommands(IdentifiedCommand.newBuilder()
+                                .setId(CommandId.newBuilder().setRequestId(nextRequestId++))
+                                .setIssuedTs(clockTs)
+                                .setCommand(command)))
+                .replies()
+                .getFirst();
+    }
+
+    private ControllerState.Transition applyEntry(Entry.Builder entry) {
+        ControllerState restored = new ControllerState(state.buildSnapshot());
+        ControllerState.Transition transition = state.applyEntry(1, entry.build());
+        assertThat(restored.applyEntry(1, entry.build())).isEqualTo(transition);
+        assertThat(restored.buildSnapshot()).isEqualTo(state.buildSnapshot());
+        return transition;
+    }
+
+    private Entry.Builder createEntry() {
+        return Entry.newBuilder()
+                .setClockTs(clockTs)
+                .setMaxPinnedLogBytes(SETTINGS.maxPinnedLogBytes())
+                .setSnapshotRetentionMicros(TimeUnit.MICROSECONDS.convert(SETTINGS.snapshotRetention()))
+                .setLogRetentionMicros(TimeUnit.MICROSECONDS.convert(SETTINGS.logRetention()));
+    }
+}

@@ -1,0 +1,7 @@
+/**
+ * Meters a query's work, so that long loops check its deadline.
+ */
+@NullMarked
+package io.tidemark.index.work;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,94 @@
+package io.tidemark.indexer.checkpoint;
+
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import io.tidemark.api.proto.CatalogBackup;
+import io.tidemark.node.Settings;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps the catalog backup that was the newest at the start of each minute, and its segments, for {@link
+ * Settings#computeStoreCopyHold}. A copy of the store that begins within that minute then has all that {@code tidemark
+ * recover} needs. Beyond {@link Settings#MAX_DENSE_COPY_HOLD}, it keeps one backup of each {@link
+ * Settings#SPARSE_COPY_HOLD_INTERVAL}, from whose segments the log completes a longer copy.
+ *
+ * <p>The choice depends only on the keys, so all indexers agree on it. Not thread-safe.
+ */
+final class CatalogBackupHold {
+    private static final long INTERVAL_MICROS = TimeUnit.MICROSECONDS.convert(Settings.STORE_COPY_MARGIN);
+    private static final long MAX_DENSE_MICROS = TimeUnit.MICROSECONDS.convert(Settings.MAX_DENSE_COPY_HOLD);
+    private static final long SPARSE_INTERVAL_MICROS =
+            TimeUnit.MICROSECONDS.convert(Settings.SPARSE_COPY_HOLD_INTERVAL);
+
+    /** Most segments are in many backups. */
+    private final Interner<String> segmentKeyInterner = Interners.newWeakInterner();
+
+    private final ObjectStore store;
+    private final long durationMicros;
+    private final Map<String, List<String>> segmentKeysByBackupKey = new HashMap<>();
+
+    CatalogBackupHold(ObjectStore store, Duration duration) {
+        this.store = store;
+        this.durationMicros = TimeUnit.MICROSECONDS.convert(duration);
+    }
+
+    /** Returns those of {@code backupKeys} that are held at {@code ts}. The oldest stands in for the minutes before it. */
+    Set<String> selectBackupKeys(List<String> backupKeys, long ts) {
+        NavigableSet<String> keys = new TreeSet<>(backupKeys);
+        Set<String> heldKeys = new HashSet<>();
+        addIntervalKeys(keys, ts, INTERVAL_MICROS, Math.min(durationMicros, MAX_DENSE_MICROS), heldKeys);
+        if (durationMicros > MAX_DENSE_MICROS) {
+            addIntervalKeys(keys, ts, SPARSE_INTERVAL_MICROS, durationMicros, heldKeys);
+        }
+        return heldKeys;
+    }
+
+    private static void addIntervalKeys(
+            NavigableSet<String> keys, long ts, long intervalMicros, long holdMicros, Set<String> heldKeys) {
+        for (long startTs = ts - ts % intervalMicros;
+                startTs > ts - holdMicros && !keys.isEmpty();
+                startTs -= intervalMicros) {
+            String key = Objects.requireNonNullElse(keys.floor(CatalogBackups.formatKey(startTs)), keys.first());
+            heldKeys.add(key);
+            if (intervalMicros > INTERVAL_MICROS
+                    && key.compareTo(CatalogBackups.formatKey(Math.max(0, startTs - INTERVAL_MICROS))) < 0) {
+                // The log may not reach back to such an old backup, as after a restore, so each minute is held.
+                long endTs = Math.min(ts, startTs + intervalMicros - 1);
+                addIntervalKeys(keys, endTs, INTERVAL_MICROS, endTs - startTs, heldKeys);
+            }
+            if (key.equals(keys.first())) {
+                return;
+            }
+        }
+    }
+
+    /** Returns the object keys of the segments that are held at {@code ts}. */
+    List<String> listSegmentKeys(long ts) throws IOException {
+        Set<String> heldKeys = selectBackupKeys(CatalogBackups.listKeys(store), ts);
+        segmentKeysByBackupKey.keySet().retainAll(heldKeys);
+        for (String key : heldKeys) {
+            if (!segmentKeysByBackupKey.containsKey(key)) {
+                CatalogBackup backup = CatalogBackups.readBackup(store, key);
+                List<String> segmentKeys = backup == null ? List.of() : CatalogBackups.listSegmentKeys(backup);
+                segmentKeysByBackupKey.put(
+                        key,
+                        segmentKeys.stream().map(segmentKeyInterner::intern).toList());
+            }
+        }
+        return segmentKeysByBackupKey.values().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+    }
+}

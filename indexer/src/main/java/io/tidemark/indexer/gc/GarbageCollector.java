@@ -1,0 +1,259 @@
+package io.tidemark.indexer.gc;
+
+import static io.tidemark.integrity.ControllerCalls.awaitResult;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.cluster.Assignments;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.MergeRecords;
+import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.ConfirmDeletion;
+import io.tidemark.api.proto.Garbage;
+import io.tidemark.indexer.checkpoint.CatalogBackupWriter;
+import io.tidemark.indexer.store.ObjectKeys;
+import io.tidemark.indexer.task.StepLoop;
+import io.tidemark.integrity.VerifiedStore;
+import io.tidemark.node.NodeConfig;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.PartialDeletionException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.IOConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes objects that the controller has released, and orphans of aborted attempts. To avoid duplicate work, the
+ * indexer of partition 0 does so, and the others only while its catalog backups do not reach the store. Concurrent
+ * collectors are harmless: an unused object never becomes used again.
+ */
+public final class GarbageCollector {
+    private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
+    private static final Duration MAX_INTERVAL = Duration.ofSeconds(5);
+    private static final long ORPHAN_SCAN_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
+    private static final int DELETION_BATCH_SIZE = 1000;
+
+    private final String nodeName;
+    private final ControllerClient controller;
+    private final ObjectStore store;
+    private final VerifiedStore verifiedStore;
+    private final CatalogBackupWriter backupWriter;
+    private final StoreInventory inventory;
+    private final StepLoop loop;
+    /** Separate from the deletions and scans, which can hang while flushes continue. */
+    private final StepLoop backupLoop;
+
+    private final Set<String> discardedKeys = ConcurrentHashMap.newKeySet();
+    private final GarbageCollectionSteps steps = new GarbageCollectionSteps();
+    private final List<ScanRequest> requestedScans = new ArrayList<>();
+    /** The requests since uploads were last aborted. A failure of that step does not delay their completion. */
+    private final List<ScanRequest> uploadScans = new ArrayList<>();
+
+    private volatile boolean hasTakenOver;
+    private long nextOrphanScanNanos = System.nanoTime();
+    /** Whether the latest scan found inputs of a damaged segment's merges. They can become orphans after its repair. */
+    private boolean hasRepairSources;
+
+    private record ScanRequest(Predicate<String> isTaskFinished, CompletableFuture<Void> completion) {}
+
+    public GarbageCollector(
+            NodeConfig config, ControllerClient controller, ObjectStore store, StoreInventory inventory) {
+        this.nodeName = config.name();
+        this.controller = controller;
+        this.store = store;
+        this.verifiedStore = new VerifiedStore(store, controller);
+        this.backupWriter = new CatalogBackupWriter(
+                controller.getView(),
+                store,
+                config.dataDirectory(),
+                config.settings().computeStoreCopyHold());
+        if (config.settings().computeStoreCopyHold().compareTo(config.settings().computeRequiredCopyHold()) < 0) {
+            LOG.warn(
+                    "max_erasure_delay limits the copy hold to {} s, but a copy of the store that takes all of"
+                            + " log_retention needs {} s; raise max_erasure_delay or lower snapshot_retention",
+                    config.settings().computeStoreCopyHold().toSeconds(),
+                    config.settings().computeRequiredCopyHold().toSeconds());
+        }
+        this.inventory = inventory;
+        Duration interval = Comparators.min(config.settings().flushInterval(), MAX_INTERVAL);
+        this.loop = new StepLoop("indexer-gc", interval, this::collectGarbage);
+        this.backupLoop = new StepLoop("indexer-catalog", interval, this::updateBackup);
+    }
+
+    public void start() {
+        controller.addReportContributor(steps::fillReport);
+        backupLoop.start();
+        loop.start();
+    }
+
+    /** Queues objects that were never named in an edit. If the process ends first, they become orphans. */
+    public void discardObjects(List<String> keys) {
+        discardedKeys.addAll(keys);
+    }
+
+    /**
+     * The result completes once a later pass has deleted all discarded objects and orphans, on any indexer.
+     *
+     * @param isTaskFinished selects keys that no edit can add to a manifest any more, although their attempt is active.
+     *     A restored copy of the store, or a late repair from a cache, recreates such objects after their deletion.
+     */
+    @CanIgnoreReturnValue
+    public CompletableFuture<Void> requestOrphanScan(Predicate<String> isTaskFinished) {
+        ScanRequest scan = new ScanRequest(isTaskFinished, new CompletableFuture<>());
+        loop.execute(() -> {
+            requestedScans.add(scan);
+            uploadScans.add(scan);
+        });
+        // The newest backup holds the objects that an erasure has just replaced.
+        backupLoop.execute(() -> {
+            updateBackup();
+            loop.requestStep();
+        });
+        return scan.completion();
+    }
+
+    private void collectGarbage() {
+        boolean isResponsible = hasFirstPartition() || hasTakenOver;
+        boolean isScanDue =
+                !requestedScans.isEmpty() || (isResponsible && System.nanoTime() - nextOrphanScanNanos >= 0);
+        if (isScanDue) {
+            nextOrphanScanNanos = System.nanoTime() + ORPHAN_SCAN_INTERVAL_NANOS;
+        }
+        boolean areDiscardedDeleted = steps.runStep("discarded_objects", true, this::deleteDiscardedObjects);
+        steps.runStep("expired_catalog_backups", isResponsible, backupWriter::deleteExpiredBackups);
+        steps.runStep("released_objects", isResponsible, this::deleteReleasedObjects);
+        boolean areOrphansDeleted = steps.runStep("orphan_objects", isScanDue, this::deleteOrphans);
+        steps.runStep("unfinished_uploads", isScanDue, this::abortOrphanUploads);
+        if (areDiscardedDeleted && areOrphansDeleted && !hasRepairSources) {
+            requestedScans.forEach(scan -> scan.completion().complete(null));
+            requestedScans.clear();
+        }
+    }
+
+    private void updateBackup() {
+        boolean needsTakeover = !hasFirstPartition() && needsTakeover();
+        steps.runStep("catalog_backup", hasFirstPartition() || needsTakeover, backupWriter::updateBackup);
+        hasTakenOver = needsTakeover;
+    }
+
+    private boolean hasFirstPartition() {
+        return Assignments.getPartitions(controller.getView(), nodeName, Role.INDEXER)
+                .get(0);
+    }
+
+    private boolean needsTakeover() {
+        try {
+            return backupWriter.needsTakeover();
+        } catch (IOException e) {
+            LOG.debug("Cannot list the catalog backups", e);
+            return false;
+        }
+    }
+
+    private void deleteDiscardedObjects() throws IOException {
+        deleteObjects(List.copyOf(discardedKeys), keys -> keys.forEach(discardedKeys::remove));
+    }
+
+    private void deleteReleasedObjects() throws IOException {
+        inventory.ensureChecked();
+        deleteObjects(
+                backupWriter.selectDeletableKeys(
+                        awaitResult(controller.getGarbage(false)).getObjectKeysList()),
+                keys -> verifiedStore.submitFinding(Command.newBuilder()
+                        .setConfirmDeletion(ConfirmDeletion.newBuilder().addAllObjectKeys(keys))));
+    }
+
+    private void deleteOrphans() throws IOException {
+        List<String> storedKeys = new ArrayList<>(store.listKeys(ObjectKeys.PREFIX));
+        // In a store that was just restored, an unreferenced object can be the only source for a repair.
+        inventory.reportMissingObjects();
+        // The view includes the edits of all finished tasks, which the state of the replying controller may lack.
+        storedKeys.removeAll(listManifestKeys());
+        Garbage garbage = awaitResult(controller.getGarbage(true));
+        Set<String> repairSourceKeys = garbage.getDamagedLineageList().stream()
+                .map(MergeRecords::listSources)
+                .flatMap(sources -> ObjectKeys.listKeys(sources).stream())
+                .collect(Collectors.toSet());
+        hasRepairSources = storedKeys.stream().anyMatch(repairSourceKeys::contains);
+        hasRepairSources |= storedKeys.removeAll(backupWriter.listRepairSourceKeys());
+        deleteObjects(
+                selectOrphans(storedKeys, garbage, key -> isTaskFinished(requestedScans, key)),
+                keys -> LOG.info("Deleted {} orphan objects", keys.size()));
+    }
+
+    private Set<String> listManifestKeys() {
+        ClusterView view = controller.getView();
+        return IntStream.range(0, view.getPartitionCount())
+                .mapToObj(view::getManifest)
+                .flatMap(manifest -> ObjectKeys.listKeys(manifest.getSegmentsList()).stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** A replaced segment stays referenced until its deletion, but only one in a manifest needs the upload of a repair. */
+    private void abortOrphanUploads() throws IOException {
+        Garbage attempts = awaitResult(controller.getGarbage(true)).toBuilder()
+                .clearReferencedSegments()
+                .build();
+        Set<String> manifestKeys = listManifestKeys();
+        store.abortUploads(key -> !manifestKeys.contains(key)
+                && !selectOrphans(List.of(key), attempts, _ -> isTaskFinished(uploadScans, key))
+                        .isEmpty());
+        uploadScans.clear();
+    }
+
+    private static boolean isTaskFinished(List<ScanRequest> scans, String key) {
+        return scans.stream().anyMatch(scan -> scan.isTaskFinished().test(key));
+    }
+
+    /** A key that cannot be deleted fails the call, but only after all others are deleted and passed on. */
+    private void deleteObjects(List<String> keys, IOConsumer<List<String>> deletedKeyConsumer) throws IOException {
+        PartialDeletionException failure = null;
+        for (List<String> batch : Lists.partition(keys, DELETION_BATCH_SIZE)) {
+            List<String> deletedKeys = new ArrayList<>(batch);
+            try {
+                store.deleteObjects(batch);
+            } catch (PartialDeletionException e) {
+                deletedKeys.removeAll(e.getFailedKeys());
+                failure = e;
+            }
+            if (!deletedKeys.isEmpty()) {
+                deletedKeyConsumer.accept(deletedKeys);
+            }
+        }
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    /** Safe on any committed state, however old: an attempt that was aborted in it can never add a reference. */
+    public static List<String> selectOrphans(List<String> keys, Garbage garbage, Predicate<String> isTaskFinished) {
+        Set<Long> activeAttemptIds = Set.copyOf(garbage.getActiveAttemptIdsList());
+        Set<String> referencedSegments = Set.copyOf(garbage.getReferencedSegmentsList());
+        return keys.stream()
+                .filter(key -> {
+                    long attemptId = ObjectKeys.parseAttemptId(key).orElse(Long.MAX_VALUE);
+                    return attemptId < garbage.getNextAttemptId()
+                            && (!activeAttemptIds.contains(attemptId) || isTaskFinished.test(key))
+                            && !referencedSegments.contains(ObjectKeys.getSegmentName(key));
+                })
+                .toList();
+    }
+
+    public void close() {
+        backupLoop.close();
+        loop.close();
+    }
+}

@@ -1,0 +1,155 @@
+package io.tidemark.indexer.repair;
+
+import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.migration.LegacySegments;
+import io.tidemark.index.segment.MergeFilter;
+import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.Retention;
+import io.tidemark.index.segment.Segment;
+import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.index.segment.SegmentWriter;
+import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.indexer.flush.LogBuffer;
+import io.tidemark.indexer.flush.LogRangeReader;
+import io.tidemark.indexer.store.SegmentCache;
+import io.tidemark.integrity.DamagedObjectException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.lucene.util.IOConsumer;
+
+/**
+ * The local files of one repair attempt. The segments that it writes stay local until {@link #uploadSegments}, and the
+ * coordinator deletes the rest when the task ends. Not thread-safe.
+ */
+final class RepairWorkspace implements AutoCloseable {
+    private final PartitionRepairer context;
+    private final SegmentCache cache;
+    private final String taskName;
+    private final int partition;
+    private final List<Segment> openSegments = new ArrayList<>();
+    private final Set<SegmentObject> readObjects = new HashSet<>();
+    private final NavigableSet<Long> compactedTimestamps = new TreeSet<>();
+    private int nameCount;
+
+    RepairWorkspace(PartitionRepairer context, String taskName, int partition) {
+        this.context = context;
+        this.cache = context.builder().getCache();
+        this.taskName = taskName;
+        this.partition = partition;
+    }
+
+    Retention getRetention() {
+        return context.builder().getRetention();
+    }
+
+    /** Returns false if a part of {@code range} is truncated, or if a read has found it compacted. */
+    boolean isInLog(SegmentInfo range) {
+        Long compactedTs = compactedTimestamps.higher(range.getAfterTs());
+        return range.getAfterTs() >= context.controller().getView().getLogTruncatedTs()
+                && (compactedTs == null || compactedTs > range.getThroughTs());
+    }
+
+    int getCompactedRangeCount() {
+        return compactedTimestamps.size();
+    }
+
+    void readLog(long afterTs, long throughTs, IOConsumer<LogBuffer.Slice> consumer) throws IOException {
+        if (afterTs < throughTs) {
+            new LogRangeReader(
+                            partition, afterTs, throughTs, context.maxPartBytes(), consumer, compactedTimestamps::add)
+                    .readRange(context.log());
+        }
+    }
+
+    /** Returns false if the rows file or a file of {@code components} is damaged. */
+    boolean tryFetchFiles(SegmentInfo segment, List<IndexComponent<?>> components) throws IOException {
+        try {
+            return cache.readSegments(partition, List.of(segment), components, () -> true);
+        } catch (DamagedObjectException _) {
+            return false;
+        }
+    }
+
+    /**
+     * Returns the segment, or at most one local copy if it is a legacy segment or has a damaged index file.
+     *
+     * @param components all, or none if only the rows file is needed
+     */
+    List<SegmentInfo> loadSegment(SegmentInfo segment, List<IndexComponent<?>> components) throws IOException {
+        if (!LegacySegments.isLegacy(segment) && tryFetchFiles(segment, components)) {
+            return List.of(segment);
+        }
+        return context.builder()
+                .rebuildLocally(
+                        createName(),
+                        partition,
+                        new MergePolicy.Merge(List.of(segment), false),
+                        components.isEmpty() ? components : SegmentCache.TEXT_COMPONENTS);
+    }
+
+    /** Loads the segments, and keeps them open until this workspace closes. */
+    List<Segment> openSegments(List<SegmentInfo> segments, List<IndexComponent<?>> components) throws IOException {
+        int startIndex = openSegments.size();
+        for (SegmentInfo segment : segments) {
+            for (SegmentInfo loaded : loadSegment(segment, components)) {
+                openSegments.add(cache.openSegment(partition, loaded, components));
+                recordRead(loaded, components);
+            }
+        }
+        return List.copyOf(openSegments.subList(startIndex, openSegments.size()));
+    }
+
+    /** Writes at most one ordinary segment, because a history segment would not be adjacent to the other parts. */
+    List<SegmentInfo> flushSlice(LogBuffer.Slice slice, List<Segment> newestFirst) throws IOException {
+        return new SegmentWriter(cache.getDirectory(partition), SegmentCache.COMPONENTS, Integer.MAX_VALUE)
+                .flushMutations(
+                        createName(),
+                        slice.mutations(),
+                        slice.afterTs(),
+                        slice.throughTs(),
+                        getRetention(),
+                        newestFirst);
+    }
+
+    /** Merges loaded segments; see {@link SegmentWriter#filterSegments}. */
+    List<SegmentInfo> mergeSegments(
+            MergePolicy.Merge merge, List<IndexComponent<?>> components, MergeFilter filter, boolean hasHistory)
+            throws IOException {
+        if (merge.inputs().isEmpty()) {
+            return List.of();
+        }
+        merge.inputs().forEach(input -> recordRead(input, components));
+        SegmentWriter writer = new SegmentWriter(cache.getDirectory(partition), components);
+        return cache.readSegments(
+                partition,
+                merge.inputs(),
+                components,
+                () -> writer.filterSegments(createName(), merge, getRetention(), filter, hasHistory));
+    }
+
+    /** Verifies every file that was read, and uploads {@code segments}, which this workspace wrote. */
+    List<SegmentInfo> uploadSegments(List<SegmentInfo> segments) throws IOException {
+        cache.verifyCopies(List.copyOf(readObjects));
+        return context.builder().uploadSegments(partition, segments);
+    }
+
+    private void recordRead(SegmentInfo segment, List<IndexComponent<?>> components) {
+        SegmentFiles.listRequiredFiles(segment, components)
+                .forEach(file -> readObjects.add(new SegmentObject(partition, segment.getName(), file)));
+    }
+
+    private String createName() {
+        return taskName + "-" + nameCount++;
+    }
+
+    @Override
+    public void close() {
+        openSegments.forEach(Segment::close);
+    }
+}

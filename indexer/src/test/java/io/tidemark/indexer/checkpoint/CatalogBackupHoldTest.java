@@ -1,0 +1,36 @@
+package io.tidemark.indexer.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.indexer.StateMachineController;
+import io.tidemark.indexer.fake.FakeCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CatalogBackupHoldTest {
+    private static String formatKey(int minute) {
+        return CatalogBackups.formatKey(TimeUnit.MINUTES.toMicros(minute));
+    }
+
+    @Test
+    void keepsTheBackupsThatFollowTheRestoreOfAnOldCopy(@TempDir Path directory) throws IOException {
+        var hold = new CatalogBackupHold(
+                new FakeCluster(directory, new StateMachineController(1)).store, Duration.ofHours(2));
+        List<String> keys = new ArrayList<>(List.of(formatKey(1)));
+        for (int minute = 303; minute < 400; minute++) {
+            keys.add(formatKey(minute));
+            keys.retainAll(hold.selectBackupKeys(keys, TimeUnit.MINUTES.toMicros(minute)));
+        }
+
+        assertThat(keys)
+                .contains(formatKey(303), formatKey(314), formatKey(315))
+                .doesNotContain(formatKey(316));
+        assertThat(hold.selectBackupKeys(keys, TimeUnit.MINUTES.toMicros(420))).doesNotContain(formatKey(314));
+    }
+}

@@ -1,0 +1,226 @@
+package io.tidemark.indexer.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.proto.BeginAttempt;
+import io.tidemark.api.proto.CatalogBackup;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.EditManifests;
+import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.node.Settings;
+import io.tidemark.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CatalogBackupWriterTest {
+    @TempDir
+    Path directory;
+
+    private Settings settings = Settings.parseOverrides(Map.of());
+    private FakeCluster cluster;
+    private CatalogBackupWriter writer;
+
+    @BeforeEach
+    void writeFirstBackup() throws IOException {
+        cluster = new FakeCluster(directory, 2);
+        writer = createWriter();
+        flushPartition(0, "first");
+        writer.updateBackup();
+    }
+
+    @Test
+    void theBackupOfAnIdleClusterFollowsEachFlush() throws IOException {
+        for (int round = 0; round < 3; round++) {
+            flushPartition(1);
+            writer.updateBackup();
+            assertThat(readBackup().getManifests(1)).isEqualTo(cluster.controller.getManifest(1));
+        }
+    }
+
+    @Test
+    void writesNoBackupWhileNoManifestChanges() throws IOException {
+        cluster.controller.gcHorizonTs = cluster.writeRecords(1);
+        writer.updateBackup();
+
+        assertThat(CatalogBackups.listKeys(cluster.store)).hasSize(1);
+    }
+
+    @Test
+    void aPartitionKeepsItsOldestSnapshotUntilItsSegmentsChange() throws IOException {
+        flushPartition(0);
+        flushPartition(1, "second");
+        cluster.controller.gcHorizonTs = cluster.writeRecords(1);
+        createWriter().updateBackup();
+
+        assertThat(readBackup().getOldestSnapshotTimestampsList())
+                .containsExactly(0L, cluster.controller.getManifest(1).getFlushedTs());
+    }
+
+    @Test
+    void theStoredBackupKeepsItsObjectsWhileItCannotBeReplaced() throws IOException {
+        flushPartition(0, "second");
+        Files.delete(directory.resolve("scratch"));
+        Files.createFile(directory.resolve("scratch"));
+
+        assertThatThrownBy(writer::updateBackup).isInstanceOf(IOException.class);
+        assertThat(writer.selectDeletableKeys(List.of("first.rows", "second.rows", "other.rows")))
+                .containsExactly("other.rows");
+    }
+
+    @Test
+    void anOlderBackupStandsInForADamagedOne() throws IOException {
+        flushPartition(0, "second");
+        writer.updateBackup();
+        List<String> damagedKeys = new ArrayList<>();
+        assertThat(CatalogBackups.readNewest(cluster.store, damagedKeys::add)
+                        .getManifests(0)
+                        .getSegmentsCount())
+                .isEqualTo(2);
+
+        String newestKey = CatalogBackups.listKeys(cluster.store).getLast();
+        FakeCluster.corruptFile(directory.resolve("store").resolve(newestKey));
+
+        assertThat(CatalogBackups.readNewest(cluster.store, damagedKeys::add)
+                        .getManifests(0)
+                        .getSegmentsCount())
+                .isEqualTo(1);
+        assertThat(damagedKeys).containsExactly(newestKey);
+    }
+
+    /** A copy begins at each step, and ends after {@code log_retention} less two minutes. */
+    @Test
+    void eachSlowCopyHasABackupWithItsSegments() throws IOException {
+        int copyStepCount = 24;
+        List<List<String>> listings = new ArrayList<>();
+        List<String> releasedKeys = new ArrayList<>();
+        for (int step = 0; step < copyStepCount + 10; step++) {
+            listings.add(CatalogBackups.listKeys(cluster.store));
+            cluster.controller.commitCut(TimeUnit.MINUTES.toMicros(8) / copyStepCount, true);
+            String replacedName =
+                    cluster.controller.getManifest(0).getSegments(0).getName();
+            replaceSegments(0, List.of(replacedName), "segment" + step);
+            releasedKeys.add(replacedName + ".rows");
+            if (step % 7 == 0) {
+                writer = createWriter();
+            }
+            writer.updateBackup();
+            writer.deleteExpiredBackups();
+            if (listings.size() >= copyStepCount) {
+                List<String> copiedKeys = new ArrayList<>(listings.get(listings.size() - copyStepCount));
+                copiedKeys.retainAll(CatalogBackups.listKeys(cluster.store));
+                assertThat(copiedKeys).as("the copied catalog backups").isNotEmpty();
+                assertThat(writer.selectDeletableKeys(CatalogBackups.listSegmentKeys(
+                                CatalogBackups.readBackup(cluster.store, copiedKeys.getLast()))))
+                        .isEmpty();
+            }
+        }
+
+        assertThat(CatalogBackups.listKeys(cluster.store)).doesNotContainAnyElementsOf(listings.getFirst());
+        // The hold lasts for 9 minutes, or 27 steps, and covers one backup of each minute.
+        List<String> deletableKeys = writer.selectDeletableKeys(releasedKeys);
+        assertThat(deletableKeys).containsAll(releasedKeys.subList(0, releasedKeys.size() - 27));
+        assertThat(deletableKeys).hasSizeGreaterThanOrEqualTo(releasedKeys.size() - 9);
+    }
+
+    @Test
+    void keepsTheInputsOfAMergeForACopyOfOverAnHour() throws IOException {
+        checkLongestCopies(Map.of("log_retention", "2h"));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator/store_copy_outlasts_erasure_delay", message = "the copied catalog backups")
+    void keepsTheInputsOfAMergeForACopyThatOutlastsAnErasure() throws IOException {
+        checkLongestCopies(Map.of("log_retention", "2h", "snapshot_retention", "1h", "max_erasure_delay", "150m"));
+    }
+
+    /** Each minute, a merge replaces the only segment, and a copy begins that takes {@code log_retention} less two minutes. */
+    private void checkLongestCopies(Map<String, String> overrides) throws IOException {
+        settings = Settings.parseOverrides(overrides);
+        int copyMinuteCount = (int) settings.logRetention().toMinutes() - 2;
+        List<List<String>> listings = new ArrayList<>();
+        List<String> releasedKeys = new ArrayList<>();
+        for (int minute = 0; minute < copyMinuteCount + 35; minute++) {
+            listings.add(CatalogBackups.listKeys(cluster.store));
+            cluster.controller.commitCut(TimeUnit.MINUTES.toMicros(1), true);
+            String replacedName =
+                    cluster.controller.getManifest(0).getSegments(0).getName();
+            replaceSegments(0, List.of(replacedName), "segment" + minute);
+            releasedKeys.add(replacedName + ".rows");
+            if (minute % 50 == 0) {
+                writer = createWriter();
+            }
+            writer.updateBackup();
+            writer.deleteExpiredBackups();
+            if (listings.size() >= copyMinuteCount) {
+                assertCopyIsRestorable(listings.get(listings.size() - copyMinuteCount));
+            }
+        }
+
+        int holdMinuteCount = (int) settings.computeStoreCopyHold().toMinutes();
+        assertThat(writer.selectDeletableKeys(releasedKeys))
+                .containsAll(releasedKeys.subList(0, releasedKeys.size() - holdMinuteCount))
+                .as("all but the segments of 61 minutes and of 5 earlier intervals")
+                .hasSizeGreaterThanOrEqualTo(releasedKeys.size() - 66);
+    }
+
+    private void assertCopyIsRestorable(List<String> listedKeys) throws IOException {
+        List<String> copiedKeys = new ArrayList<>(listedKeys);
+        copiedKeys.retainAll(CatalogBackups.listKeys(cluster.store));
+        assertThat(copiedKeys).as("the copied catalog backups").isNotEmpty();
+        CatalogBackup backup = CatalogBackups.readBackup(cluster.store, copiedKeys.getLast());
+        assertThat(writer.selectDeletableKeys(CatalogBackups.listSegmentKeys(backup)))
+                .isEmpty();
+        assertThat(cluster.controller.getLatestCut().getTs()
+                        - backup.getManifests(0).getFlushedTs())
+                .as("the age of the oldest record that the restore needs from the log")
+                .isLessThan(TimeUnit.MICROSECONDS.convert(settings.computeEffectiveLogRetention()));
+    }
+
+    private CatalogBackupWriter createWriter() {
+        return new CatalogBackupWriter(
+                cluster.controller, cluster.store, directory.resolve("scratch"), settings.computeStoreCopyHold());
+    }
+
+    private CatalogBackup readBackup() throws IOException {
+        return CatalogBackups.readNewest(cluster.store, _ -> {});
+    }
+
+    private void flushPartition(int partition, String... segmentNames) {
+        replaceSegments(partition, List.of(), segmentNames);
+    }
+
+    private void replaceSegments(int partition, List<String> removedNames, String... segmentNames) {
+        long flushedTs = cluster.writeRecords(1);
+        Command begin = Command.newBuilder()
+                .setBeginAttempt(BeginAttempt.newBuilder().setNodeName("indexer"))
+                .build();
+        ManifestEdit.Builder edit = ManifestEdit.newBuilder()
+                .setPartition(partition)
+                .setAttemptId(cluster.controller.submitCommand(begin).join().getAttemptId())
+                .setExpectedFlushedTs(cluster.controller.getManifest(partition).getFlushedTs())
+                .addAllRemovedSegments(removedNames)
+                .setFlushedTs(flushedTs);
+        for (String name : segmentNames) {
+            edit.addAddedSegmentsBuilder()
+                    .setName(name)
+                    .setThroughTs(flushedTs)
+                    .addFilesBuilder()
+                    .setExtension("rows");
+        }
+        cluster.controller
+                .submitCommand(Command.newBuilder()
+                        .setEditManifests(EditManifests.newBuilder().addEdits(edit))
+                        .build())
+                .join();
+    }
+}

@@ -1,0 +1,10 @@
+package io.tidemark.server.identity;
+
+/** A node's options or disk do not fit its cluster, so the node must exit. The message names the fix. */
+public final class IdentityException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    IdentityException(String message) {
+        super(message);
+    }
+}

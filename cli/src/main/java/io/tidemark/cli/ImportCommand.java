@@ -98,11 +98,23 @@ public final class ImportCommand implements Callable<Integer> {
             names = "--attribute",
             paramLabel = "NAME:TYPE",
             description =
-                    "Converts a column to string, integer, boolean, list or timestamp. Other CSV columns become strings.")
+                    "Converts a column to string, integer, boolean, list, split (at commas only) or timestamp. Other CSV columns become strings.")
     private List<String> attributes = new ArrayList<>();
 
     @Option(names = "--ignore-column", paramLabel = "NAME", description = "A column or field to leave out; repeatable.")
     private List<String> ignoredColumns = new ArrayList<>();
+
+    @Option(
+            names = "--optional-column",
+            paramLabel = "NAME",
+            description =
+                    "An ignored column, or a JSON field that another option names, which may be in no row; repeatable.")
+    private List<String> optionalColumns = new ArrayList<>();
+
+    @Option(
+            names = "--literal-rows",
+            description = "Imports CSV records that look like a header, a rule of dashes or totals.")
+    private boolean hasLiteralRows;
 
     @Option(
             names = "--encoding",
@@ -156,9 +168,9 @@ public final class ImportCommand implements Callable<Integer> {
                 attributes.stream().map(AttributeColumn::parseOption).toList(),
                 ignoredColumns,
                 new FeedColumns(versionColumn, vectorColumn, deletedColumn));
-        DocumentReader reader = new DocumentReader(mapping, charset, quoting);
+        DocumentReader reader = new DocumentReader(mapping, charset, quoting, hasLiteralRows);
         PrintWriter errors = spec.commandLine().getErr();
-        reader.checkColumns(inputs).forEach(warning -> errors.println("Warning: " + warning));
+        reader.checkColumns(inputs, optionalColumns);
         CollectionImport.Options options = new CollectionImport.Options(
                 collection,
                 new CollectionSettings(partitionCount, analyzer, dimensionCount),

@@ -1,5 +1,6 @@
 package io.tidemark.cli.importer;
 
+import com.google.common.base.Splitter;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.regex.Pattern;
@@ -22,6 +23,8 @@ public record AttributeColumn(String name, @Nullable Type type) {
         INTEGER,
         BOOLEAN,
         LIST,
+        /** A list whose elements commas separate. Quotes and brackets are text. */
+        SPLIT,
         TIMESTAMP
     }
 
@@ -35,8 +38,8 @@ public record AttributeColumn(String name, @Nullable Type type) {
         Type type = Arrays.stream(Type.values())
                 .filter(candidate -> candidate.name().equalsIgnoreCase(typeName))
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException(
-                        "the type in --attribute " + option + " must be string, integer, boolean, list or timestamp"));
+                .orElseThrow(() -> new IllegalArgumentException("the type in --attribute " + option
+                        + " must be string, integer, boolean, list, split or timestamp"));
         return new AttributeColumn(option.substring(0, separator), type);
     }
 
@@ -44,7 +47,7 @@ public record AttributeColumn(String name, @Nullable Type type) {
     Object convertValue(JsonNode value) {
         if (value.isArray()
                 && value.valueStream().allMatch(JsonNode::isString)
-                && (type == null || type == Type.LIST)) {
+                && (type == null || type == Type.LIST || type == Type.SPLIT)) {
             return value.valueStream().map(JsonNode::stringValue).toList();
         }
         if (value.isContainer()) {
@@ -60,8 +63,13 @@ public record AttributeColumn(String name, @Nullable Type type) {
                 Timestamps.parseEpochMs(value.asString().strip())
                         .orElseThrow(() -> createFailure(value, Timestamps.DESCRIPTION));
             case BOOLEAN -> parseBoolean("attribute '" + name + "'", value);
+            case SPLIT -> Splitter.on(',').trimResults().omitEmptyStrings().splitToList(value.asString());
             case LIST ->
-                ListCells.parseCell(value.asString()).orElseThrow(() -> createFailure(value, ListCells.DESCRIPTION));
+                ListCells.parseCell(value.asString())
+                        .orElseThrow(() -> createFailure(
+                                value,
+                                ListCells.DESCRIPTION + "; pass --attribute " + name
+                                        + ":split to split it at commas only"));
         };
     }
 

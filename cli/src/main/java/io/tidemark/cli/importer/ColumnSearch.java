@@ -7,19 +7,14 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
-import org.apache.lucene.util.automaton.CharacterRunAutomaton;
-import org.apache.lucene.util.automaton.LevenshteinAutomata;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Looks in rows for the columns that an option names but a JSON row may omit, to find a misspelt name. */
+/**
+ * Looks in rows for the columns that an option names but a JSON row may omit. A name that no row has is refused if a
+ * misspelling would change the result, which is when another field has a value for that role.
+ */
 final class ColumnSearch {
-    private static final String DELETED_OPTION = "--deleted-column";
-    private static final Pattern DELETION_WORD = Pattern.compile(
-            "delet|(?<![a-z])del(?![a-z])|remov|tombstone|erase|purge|trash|archiv|dropped|discard|destroy|gone");
-    private static final int MAX_TYPO_DISTANCE = 1;
-
     /** A column that no row so far has. */
     private static final class MissingColumn {
         final String option;
@@ -27,22 +22,14 @@ final class ColumnSearch {
         /** Whether the row would have another effect if this value were in the column. */
         final BiPredicate<Row, JsonNode> acceptsValue;
 
-        final CharacterRunAutomaton typos;
-
         /** A field that the option could have meant. */
         @Nullable
         String candidateName;
-
-        /** A field with an accepted value, but an unrelated name. */
-        @Nullable
-        String unrelatedName;
 
         MissingColumn(String option, String name, BiPredicate<Row, JsonNode> acceptsValue) {
             this.option = option;
             this.name = name;
             this.acceptsValue = acceptsValue;
-            typos = new CharacterRunAutomaton(
-                    new LevenshteinAutomata(name.toLowerCase(Locale.ROOT), true).toAutomaton(MAX_TYPO_DISTANCE));
         }
     }
 
@@ -52,11 +39,12 @@ final class ColumnSearch {
     private final List<MissingColumn> missingColumns = new ArrayList<>();
     private List<String> firstRowColumns = List.of();
 
-    ColumnSearch(ColumnMapping mapping) {
+    ColumnSearch(ColumnMapping mapping, List<String> optionalColumns) {
         usedColumns = mapping.listRequiredColumns();
         ignoredColumns = mapping.ignoredColumns();
         missingIgnoredColumns = new ArrayList<>(mapping.ignoredColumns());
-        addColumn(DELETED_OPTION, mapping.feedColumns().deletedColumn(), (_, value) -> AttributeColumn.isTrue(value));
+        addColumn(
+                "--deleted-column", mapping.feedColumns().deletedColumn(), (_, value) -> AttributeColumn.isTrue(value));
         addColumn("--vector-column", mapping.feedColumns().vectorColumn(), (_, value) -> FeedColumns.isVector(value));
         if (mapping.textColumns().size() > 1) {
             // A row without any text column is a delete, or fails by itself.
@@ -66,6 +54,12 @@ final class ColumnSearch {
                                     ColumnMapping.containsColumn(row.fields().keySet(), name));
             mapping.textColumns().forEach(name -> addColumn("--text-column", name, isText));
         }
+        removeColumns(optionalColumns);
+    }
+
+    private void removeColumns(List<String> names) {
+        missingIgnoredColumns.removeIf(column -> ColumnMapping.containsColumn(names, column));
+        missingColumns.removeIf(column -> ColumnMapping.containsColumn(names, column.name));
     }
 
     private void addColumn(String option, @Nullable String name, BiPredicate<Row, JsonNode> acceptsValue) {
@@ -94,27 +88,18 @@ final class ColumnSearch {
             return new ImportException(
                     "--ignore-column",
                     "no row has " + missingIgnoredColumns + ", so nothing was imported; the first row has "
-                            + firstRowColumns);
+                            + firstRowColumns + ". Correct the name, or pass it to --optional-column too");
         }
         for (MissingColumn column : missingColumns) {
             if (column.candidateName != null) {
                 return new ImportException(
                         column.option,
                         "no row has '" + column.name + "', and the field '" + column.candidateName
-                                + "' could be meant, so nothing was imported; correct the name, or add \""
-                                + column.name + "\": null to a row");
+                                + "' could be meant, so nothing was imported; correct the name, or pass --optional-column "
+                                + column.name);
             }
         }
         return null;
-    }
-
-    /** Returns what the user should know about rows that {@link #findRefusal} accepts. */
-    List<String> listWarnings() {
-        return missingColumns.stream()
-                .filter(column -> column.unrelatedName != null)
-                .map(column -> column.option + ": no row has '" + column.name + "', so no row is a delete; the field '"
-                        + column.unrelatedName + "' is an attribute")
-                .toList();
     }
 
     private void searchRow(Row row) {
@@ -123,37 +108,23 @@ final class ColumnSearch {
         if (firstRowColumns.isEmpty()) {
             firstRowColumns = names;
         }
-        missingIgnoredColumns.removeIf(column -> ColumnMapping.containsColumn(names, column));
-        missingColumns.removeIf(column -> ColumnMapping.containsColumn(names, column.name));
+        removeColumns(names);
         if (isComplete()) {
             throw new CancellationException();
         }
         for (MissingColumn column : missingColumns) {
             for (Map.Entry<String, JsonNode> field : fields) {
-                if (column.candidateName == null && !ColumnMapping.containsColumn(usedColumns, field.getKey())) {
-                    classifyField(column, row, field.getKey(), field.getValue());
+                if (column.candidateName == null && couldBeMeant(column, row, field.getKey(), field.getValue())) {
+                    column.candidateName = field.getKey();
                 }
             }
         }
     }
 
-    private void classifyField(MissingColumn column, Row row, String name, JsonNode value) {
-        String fieldName = name.toLowerCase(Locale.ROOT);
-        String columnName = column.name.toLowerCase(Locale.ROOT);
-        if (fieldName.contains(columnName)) {
-            column.candidateName = name;
-        } else if (!ColumnMapping.containsColumn(ignoredColumns, name) && column.acceptsValue.test(row, value)) {
-            // Most feeds have some field that is true or 1, also on a day without a delete.
-            if (!column.option.equals(DELETED_OPTION)
-                    || columnName.contains(fieldName)
-                    || column.typos.run(fieldName)
-                    || DELETION_WORD
-                            .matcher(name.replaceAll("(?<=[a-z])(?=[A-Z])", "_").toLowerCase(Locale.ROOT))
-                            .find()) {
-                column.candidateName = name;
-            } else {
-                column.unrelatedName = name;
-            }
-        }
+    private boolean couldBeMeant(MissingColumn column, Row row, String name, JsonNode value) {
+        return !ColumnMapping.containsColumn(usedColumns, name)
+                && (name.toLowerCase(Locale.ROOT).contains(column.name.toLowerCase(Locale.ROOT))
+                        || (!ColumnMapping.containsColumn(ignoredColumns, name)
+                                && column.acceptsValue.test(row, value)));
     }
 }

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -113,47 +114,23 @@ final class CsvHeader {
         return getName(cells, idIndex);
     }
 
-    boolean hasDigitInId(List<String> cells) {
-        return getId(cells).chars().anyMatch(Character::isDigit);
-    }
-
     /**
-     * Returns whether {@code cells} are the first line of a concatenated file, and not a row. One column name in a row proves
-     * little, since "id" is also a country and a language code.
+     * Returns whether {@code cells} may be the first line of a concatenated file: they have a byte order mark, the id column's
+     * exact name as their id, or two column names and no digit in their id.
      */
-    boolean isOtherFileStart(List<String> cells, boolean previousIdHasDigit) {
-        if (idIndex == 0 && cells.getFirst().startsWith(BYTE_ORDER_MARK)) {
+    boolean mayStartOtherFile(List<String> cells) {
+        String id = getId(cells);
+        if ((idIndex == 0 && cells.getFirst().startsWith(BYTE_ORDER_MARK)) || id.equals(getId(names))) {
             return true;
         }
-        if (hasDigitInId(cells)) {
-            return false;
-        }
-        Set<String> foundNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-        cells.stream()
-                .map(CsvHeader::normalizeName)
-                .filter(distinctNames::contains)
-                .forEach(foundNames::add);
-        boolean isIdAName = foundNames.contains(getId(cells));
-        if (foundNames.contains(getName(names, idIndex))) {
-            return foundNames.size() > 1
-                    ? isIdAName || previousIdHasDigit || 2 * foundNames.size() > distinctNames.size()
-                    : isIdAName && previousIdHasDigit;
-        }
-        if (foundNames.size() < 2) {
-            return false;
-        }
-        boolean isUnlikelyRow = previousIdHasDigit || foundNames.size() > 2;
-        if (isIdAName) {
-            // In a table of labels, the text often repeats the id.
-            return isUnlikelyRow
-                    || cells.stream()
-                                    .map(CsvHeader::normalizeName)
-                                    .filter(getId(cells)::equalsIgnoreCase)
-                                    .count()
-                            == 1;
-        }
-        // Only the id column has another name.
-        return isUnlikelyRow && foundNames.size() == distinctNames.size() - 1;
+        return id.chars().noneMatch(Character::isDigit)
+                && cells.stream()
+                                .map(CsvHeader::normalizeName)
+                                .filter(distinctNames::contains)
+                                .map(name -> name.toLowerCase(Locale.ROOT))
+                                .distinct()
+                                .count()
+                        > 1;
     }
 
     private static String getName(List<String> cells, int index) {

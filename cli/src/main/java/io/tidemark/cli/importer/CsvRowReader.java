@@ -31,8 +31,12 @@ final class CsvRowReader {
     private static final Pattern RULE_CELL = Pattern.compile(":?-[-+]*:?");
     private static final Pattern TOTALS_LABEL = Pattern.compile("(?i)((grand |sub)?totals?|sum):?");
 
+    /** An escape of mysql and PostgreSQL's COPY. */
+    private static final Pattern ESCAPE = Pattern.compile("\\\\[\\\\0bfnrtv]|^\\\\N$");
+
     private final String fileName;
     private final CsvHeader header;
+    private final boolean hasLiteralRows;
     private final Consumer<Row> sink;
     /** The line of the previous row if it has only its first cell, in a file with a title; otherwise 0. */
     private long titleLineNumber;
@@ -41,27 +45,28 @@ final class CsvRowReader {
     private @Nullable Row deferredRow;
 
     private boolean isPsqlAligned;
-    private boolean hasHeaderRule;
     private boolean previousIdEndsWithPlus;
-    /** The last line of the latest header, or of the blank lines below it. */
-    private long latestHeaderLineNumber;
+    /** Whether only blank lines have followed the latest header. */
+    private boolean isBelowHeader = true;
 
-    private boolean previousIdHasDigit;
-    private boolean isPreviousRecordBlank;
-
-    private CsvRowReader(String fileName, CsvHeader header, Consumer<Row> sink) {
+    private CsvRowReader(String fileName, CsvHeader header, boolean hasLiteralRows, Consumer<Row> sink) {
         this.fileName = fileName;
         this.header = header;
         this.sink = sink;
-        latestHeaderLineNumber = header.lastLineNumber;
+        this.hasLiteralRows = hasLiteralRows;
     }
 
     /** The first of {@code requiredColumns} is the id. */
     static void readRows(
-            String fileName, BufferedReader reader, List<String> requiredColumns, Quoting quoting, Consumer<Row> sink)
+            String fileName,
+            BufferedReader reader,
+            List<String> requiredColumns,
+            Quoting quoting,
+            boolean hasLiteralRows,
+            Consumer<Row> sink)
             throws IOException {
         CsvHeader header = CsvHeader.readHeader(fileName, reader, requiredColumns, quoting);
-        CsvRowReader rows = new CsvRowReader(fileName, header, sink);
+        CsvRowReader rows = new CsvRowReader(fileName, header, hasLiteralRows, sink);
         try {
             if (quoting == Quoting.BACKSLASH) {
                 char delimiter = header.format.getDelimiterString().charAt(0);
@@ -112,7 +117,6 @@ final class CsvRowReader {
         long lineNumber = header.lastLineNumber + 1;
         boolean checksEscapes =
                 quoting == Quoting.CHECKED && header.format.getDelimiterString().equals("\t");
-        EscapeCheck escapeCheck = new EscapeCheck(fileName);
         try (CSVParser parser = header.format.parse(reader)) {
             for (CSVRecord record : parser) {
                 List<String> cells = record.toList();
@@ -123,7 +127,7 @@ final class CsvRowReader {
                                     + " are ordinary text in this file, or --quoting rfc4180 if the lines are one cell");
                 }
                 if (checksEscapes) {
-                    escapeCheck.checkRow(lineNumber, cells);
+                    checkNoEscapes(cells, lineNumber);
                 }
                 addRecord(cells, lineNumber);
                 lineNumber = header.lastLineNumber + parser.getCurrentLineNumber() + 1;
@@ -165,63 +169,84 @@ final class CsvRowReader {
                 : lines.stream().allMatch(isSimilarRow);
     }
 
+    /** Refuses a cell that is valid both with and without backslash escapes. */
+    private void checkNoEscapes(List<String> cells, long lineNumber) {
+        for (String cell : cells) {
+            if (cell.contains("\\") && !ESCAPE.matcher(cell).replaceAll("").contains("\\")) {
+                throw new ImportException(
+                        fileName + ":" + lineNumber,
+                        "a cell's backslashes may be escapes, as in the output of mysql and PostgreSQL's COPY; pass"
+                                + " --quoting backslash for such a file, or --quoting rfc4180 or none if they are text");
+            }
+        }
+    }
+
     private void addRecord(List<String> cells, long lineNumber) {
         checkNoContinuation(cells);
         emitDeferredRow();
-        boolean isPsqlDecoration = cells.size() == 1
-                && header.names.size() > 1
-                && PSQL_DECORATION.matcher(cells.getFirst()).matches();
-        boolean followsHeader = lineNumber == latestHeaderLineNumber + 1;
-        isPsqlAligned |= isPsqlDecoration && followsHeader;
-        boolean mayBeHeaderRule =
-                followsHeader && (!isPreviousRecordBlank || hasBarDelimiter() || hasThreeDashes(cells));
-        isPreviousRecordBlank = cells.stream().allMatch(String::isBlank);
-        if (isPreviousRecordBlank) {
-            if (followsHeader) {
-                latestHeaderLineNumber = lineNumber;
+        if (cells.stream().allMatch(String::isBlank)) {
+            return;
+        }
+        if (!hasLiteralRows) {
+            if (skipDecoration(cells, lineNumber)) {
+                return;
             }
-            return;
-        }
-        if (isPsqlDecoration) {
-            return;
-        }
-        if ((mayBeHeaderRule || mayBeMarkdownRule(cells)) && isHeaderRule(cells)) {
-            hasHeaderRule |= followsHeader;
-            return;
-        }
-        if (header.isRepeatedBy(cells)) {
-            latestHeaderLineNumber = lineNumber;
-            if (titleLineNumber > 0) {
-                throw new ImportException(
-                        fileName + ":" + titleLineNumber,
-                        "this line was imported as a row, but may be a title of the header at line " + lineNumber
-                                + "; pass each file as its own argument");
-            }
-            return;
-        }
-        if (header.isOtherFileStart(cells, previousIdHasDigit)) {
-            throw new ImportException(
-                    fileName + ":" + lineNumber,
-                    "another file seems to start here, whose header differs from " + header.names
-                            + "; pass each file as its own argument");
-        }
-        if (previousIdHasDigit && isTotalsRow(cells)) {
-            throw new ImportException(
-                    fileName + ":" + lineNumber,
-                    "the row '" + header.getId(cells) + "' has totals and no text; remove it");
+            checkIsRow(cells, lineNumber);
         }
         deferredRow = buildRow(lineNumber, cells);
         if (!isPsqlAligned || cells.stream().noneMatch(cell -> cell.endsWith("+"))) {
             emitDeferredRow();
         }
         previousIdEndsWithPlus = deferredRow != null && header.getId(cells).endsWith("+");
-        previousIdHasDigit = header.hasDigitInId(cells);
         titleLineNumber =
                 header.lastLineNumber > 1 && cells.stream().skip(1).allMatch(String::isEmpty) ? lineNumber : 0;
     }
 
+    /** Returns whether the record is a repeated header, a horizontal rule or psql's row count. */
+    private boolean skipDecoration(List<String> cells, long lineNumber) {
+        boolean followsHeader = isBelowHeader;
+        isBelowHeader = header.isRepeatedBy(cells);
+        if (isBelowHeader) {
+            if (titleLineNumber > 0) {
+                throw new ImportException(
+                        fileName + ":" + titleLineNumber,
+                        "this line was imported as a row, but may be a title of the header at line " + lineNumber
+                                + "; pass each file as its own argument");
+            }
+            return true;
+        }
+        if (cells.size() == 1
+                && header.names.size() > 1
+                && PSQL_DECORATION.matcher(cells.getFirst()).matches()) {
+            isPsqlAligned |= followsHeader;
+            return true;
+        }
+        if (followsHeader) {
+            return isRule(cells) && cells.stream().anyMatch(cell -> cell.strip().length() > 1);
+        }
+        return header.format.getDelimiterString().equals("|")
+                && isRule(cells)
+                && cells.stream().anyMatch(cell -> cell.contains("---"));
+    }
+
+    /** Refuses a record that may or may not be a row. Only the record and the header decide. */
+    private void checkIsRow(List<String> cells, long lineNumber) {
+        String problem;
+        if (header.mayStartOtherFile(cells)) {
+            problem = "this may be the header of another file, which differs from " + header.names
+                    + "; pass each file as its own argument";
+        } else if (isTotalsRow(cells)) {
+            problem = "the row '" + header.getId(cells) + "' has totals and no text; remove it";
+        } else if (isRule(cells)) {
+            problem = "this line has only dashes; remove it";
+        } else {
+            return;
+        }
+        throw new ImportException(fileName + ":" + lineNumber, problem + ", or pass --literal-rows to import it");
+    }
+
     /** sqlcmd, SQL*Plus and Markdown underline each column name. A Markdown table's outer "|" adds an empty cell. */
-    private boolean isHeaderRule(List<String> cells) {
+    private boolean isRule(List<String> cells) {
         int startIndex = header.names.getFirst().isEmpty() && cells.getFirst().isBlank() ? 1 : 0;
         int endIndex = cells.size()
                 - (header.names.getLast().isEmpty() && cells.getLast().isBlank() ? 1 : 0);
@@ -230,19 +255,6 @@ final class CsvRowReader {
                 .skip(startIndex)
                 .map(String::strip)
                 .allMatch(RULE_CELL.asMatchPredicate());
-    }
-
-    private boolean mayBeMarkdownRule(List<String> cells) {
-        return (header.names.getFirst().isEmpty() || hasHeaderRule) && hasBarDelimiter() && hasThreeDashes(cells);
-    }
-
-    private boolean hasBarDelimiter() {
-        return header.format.getDelimiterString().equals("|");
-    }
-
-    /** Cells of one or two dashes may be placeholders in a data row. */
-    private static boolean hasThreeDashes(List<String> cells) {
-        return cells.stream().anyMatch(cell -> cell.contains("---"));
     }
 
     private boolean isTotalsRow(List<String> cells) {

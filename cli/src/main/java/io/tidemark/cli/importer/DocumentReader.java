@@ -8,7 +8,6 @@ import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
@@ -19,8 +18,9 @@ import org.apache.commons.io.input.BOMInputStream;
  * because standard input has no file name.
  *
  * @param charset used unless the stream has a byte order mark
+ * @param hasLiteralRows whether every CSV record below the header is a row, unless it is blank
  */
-public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quoting) {
+public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quoting, boolean hasLiteralRows) {
     private static final int BUFFER_SIZE = 1 << 16;
     private static final int PEEK_LENGTH = 20;
     private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
@@ -29,49 +29,27 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
     private static final Pattern JSON_START = Pattern.compile("\\{|\\[\\s*([\\[\\]{]|$)");
 
     public DocumentReader(ColumnMapping mapping, Charset charset) {
-        this(mapping, charset, Quoting.CHECKED);
+        this(mapping, charset, Quoting.CHECKED, false);
     }
 
     /** Closes {@code input}. Throws {@link ImportException} at the first bad row. */
     public void readOperations(String fileName, InputStream input, OperationSink sink) {
-        readOperations(fileName, input, sink, () -> false);
+        readRows(fileName, input, row -> sink.addOperation(mapping.mapRow(row)), sink);
     }
 
     /** Throws {@link ImportException} at the first bad row. */
     public void readOperations(ImportInput input, OperationSink sink) throws IOException {
-        readOperations(
-                input.getName(), input.openStream(), sink, () -> input.isRegularFile() && containsRVector(input));
-    }
-
-    private void readOperations(
-            String fileName, InputStream input, OperationSink sink, BooleanSupplier vectorLookahead) {
-        RangeCellCheck rangeCheck = new RangeCellCheck(mapping);
-        readRows(
-                fileName,
-                input,
-                row -> {
-                    rangeCheck.checkRow(row, vectorLookahead);
-                    sink.addOperation(mapping.mapRow(row));
-                },
-                sink);
-    }
-
-    private boolean containsRVector(ImportInput file) {
-        RangeCellCheck lookahead = new RangeCellCheck(mapping);
-        try {
-            readRows(file.getName(), file.openStream(), lookahead::recordRow, _ -> {});
-        } catch (ImportException | IOException _) {
-            // The import reports an unreadable row after it has written the rows before it.
-        }
-        return lookahead.hasRVector();
+        readOperations(input.getName(), input.openStream(), sink);
     }
 
     /**
-     * Throws {@link ImportException} if a named column seems to be misspelt, because the column that was meant would become an
-     * attribute. A JSON field can first appear in any row, so this reads until it has seen them all. Returns warnings.
+     * Throws {@link ImportException} if a named column may be misspelt, because the column that was meant would become an
+     * attribute. A JSON field can first appear in any row, so this reads until it has seen them all.
+     *
+     * @param optionalColumns the names that are correct even if no row has them
      */
-    public List<String> checkColumns(List<ImportInput> inputs) throws IOException {
-        ColumnSearch search = new ColumnSearch(mapping);
+    public void checkColumns(List<ImportInput> inputs, List<String> optionalColumns) throws IOException {
+        ColumnSearch search = new ColumnSearch(mapping, optionalColumns);
         try {
             for (ImportInput input : inputs) {
                 if (!search.isComplete()) {
@@ -89,7 +67,6 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
         if (refusal != null) {
             throw refusal;
         }
-        return search.listWarnings();
     }
 
     private void readRows(String fileName, InputStream input, Consumer<Row> rowSink, OperationSink exportSink) {
@@ -109,7 +86,8 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
                         fileName,
                         "the input is empty, like the output of a failed or truncated export; to import no rows, pass []");
             } else {
-                CsvRowReader.readRows(fileName, reader, mapping.listRequiredColumns(), quoting, rowSink);
+                CsvRowReader.readRows(
+                        fileName, reader, mapping.listRequiredColumns(), quoting, hasLiteralRows, rowSink);
             }
         } catch (IOException exception) {
             throw new ImportException(fileName, "cannot read the file: " + exception);

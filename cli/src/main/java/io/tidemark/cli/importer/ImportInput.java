@@ -47,7 +47,7 @@ public final class ImportInput implements Closeable {
     }
 
     /** Returns whether each {@link #openStream} returns an independent stream. */
-    boolean isRegularFile() {
+    private boolean isRegularFile() {
         return !isStandardInput() && Files.isRegularFile(Path.of(argument));
     }
 

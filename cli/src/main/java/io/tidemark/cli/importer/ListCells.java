@@ -22,98 +22,52 @@ final class ListCells {
     private static final Pattern POSTGRES_ELEMENT = compileElement("\"(?:[^\"\\\\]++|\\\\.)*+\"");
     private static final Pattern PLAIN_ELEMENT = compileElement("\"[^\"]*+\"");
     private static final Pattern POSTGRES_ESCAPE = Pattern.compile("\\\\(.)");
-    /** PostgreSQL writes no space after a comma. */
-    private static final Pattern PYTHON_SET_START = Pattern.compile("\\{(?:'[^'\"]*+'|\"[^\"\\\\]*+\"),\\s++['\"]");
+    private static final Set<String> EMPTY_LISTS =
+            Set.of("()", "set()", "character(0)", "integer(0)", "numeric(0)", "logical(0)");
+    /** {@code 1:3} is a range of R or a ratio, and {@code (1)} is no tuple. */
+    private static final Pattern AMBIGUOUS_CELL = Pattern.compile("-?[0-9]++:-?[0-9]++|\\([^,]*+");
+    /** A call such as {@code array([...])}. */
+    private static final Pattern UNSUPPORTED_START = Pattern.compile("[\\w.]++\\([\\[{]");
 
-    /** Python means the word, and PostgreSQL the word with its quotes. */
-    private static final Pattern AMBIGUOUS_SET = Pattern.compile("\\{'[^',]*+'}");
-
-    /** A quote after a letter or a digit is an apostrophe or a unit. */
-    private static final Pattern STRING_LITERAL = Pattern.compile("(?<![\\p{L}\\p{N}])(?:" + STRING_REGEX + ")");
-
-    /** A dictionary, or a call such as {@code array([...])}. Splitting these at commas gives wrong elements. */
-    private static final Pattern UNSUPPORTED_PYTHON_START =
-            Pattern.compile("\\{(?:'[^']*+'|-?[0-9]++): |[\\w.]++\\([\\[{]");
-
-    private static final Set<String> EMPTY_R_VECTORS =
-            Set.of("c()", "list()", "character(0)", "integer(0)", "numeric(0)", "logical(0)");
-    private static final Pattern R_VECTOR_START =
-            Pattern.compile("(?:c|list)\\(\\s*+(?:[\"'`\\d-]|NA|NULL|TRUE|FALSE|[\\w.]++\\s*+[=(])");
-
-    private static final Pattern BRACKETED_ELEMENT_START = Pattern.compile("\\[[^\\[\\]\"']*+\\].");
-    private static final Pattern QUOTED_LIST_START = Pattern.compile("[\\[{(]\\s*[\"']|\\(\\)$");
+    private static final Pattern OPENING_BRACKET = Pattern.compile("[\\[{]|(?:c|list)?\\(");
     private static final Predicate<String> IS_NUMBER =
             Pattern.compile("-?[0-9.]+").asMatchPredicate();
+    /** PostgreSQL quotes an element with a space. A leading apostrophe may be the quote of a Python set. */
     private static final Predicate<String> IS_POSTGRES_ELEMENT =
-            Pattern.compile("(?!NULL$)[^{}\"\\\\]+").asMatchPredicate();
+            Pattern.compile("(?!NULL$|')[^{}\"\\\\\\s]+").asMatchPredicate();
+
     private static final JsonMapper STRING_MAPPER = JsonMapper.builder()
             .enable(JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
             .build();
 
     private ListCells() {}
 
-    /** Returns empty for a cell in brackets that is not a flat array of strings or numbers. */
+    /** The opening bracket alone selects the syntax. Returns empty if the cell is ambiguous, or no flat list in that syntax. */
     static Optional<List<String>> parseCell(String cell) {
         String text = cell.strip();
-        if (text.equals("set()") || EMPTY_R_VECTORS.contains(text)) {
+        if (EMPTY_LISTS.contains(text)) {
             return Optional.of(List.of());
         }
-        if (R_VECTOR_START.matcher(text).lookingAt()) {
-            return text.endsWith(")")
-                    ? parseElements(
-                            stripDelimiters(text.substring(text.indexOf('('))),
-                            JSON_ELEMENT,
-                            ListCells::parseJsonString,
-                            IS_NUMBER)
-                    : Optional.empty();
-        }
-        if (AMBIGUOUS_SET.matcher(text).matches()
-                || UNSUPPORTED_PYTHON_START.matcher(text).lookingAt()) {
+        if (AMBIGUOUS_CELL.matcher(text).matches()
+                || UNSUPPORTED_START.matcher(text).lookingAt()) {
             return Optional.empty();
         }
-        if (text.startsWith("{") && text.endsWith("}")) {
-            return PYTHON_SET_START.matcher(text).lookingAt()
-                    ? parseElements(
-                            stripDelimiters(text), JSON_ELEMENT, ListCells::parseJsonString, IS_POSTGRES_ELEMENT)
-                    : parseElements(
-                            stripDelimiters(text),
-                            POSTGRES_ELEMENT,
-                            ListCells::parsePostgresString,
-                            IS_POSTGRES_ELEMENT);
+        Matcher opening = OPENING_BRACKET.matcher(text);
+        if (!opening.lookingAt()) {
+            return parseElements(text, PLAIN_ELEMENT, ListCells::stripDelimiters, _ -> true);
         }
-        boolean startsQuotedList = QUOTED_LIST_START.matcher(text).lookingAt();
-        if ((text.startsWith("[")
-                        && text.endsWith("]")
-                        && !BRACKETED_ELEMENT_START.matcher(text).lookingAt())
-                || isTuple(text)
-                || (startsQuotedList && text.startsWith("(") && text.endsWith(")"))) {
-            return parseElements(stripDelimiters(text), JSON_ELEMENT, ListCells::parseJsonString, IS_NUMBER);
+        String closingBracket = switch (opening.group()) {
+            case "[" -> "]";
+            case "{" -> "}";
+            default -> ")";
+        };
+        if (!text.endsWith(closingBracket)) {
+            return Optional.empty();
         }
-        return startsQuotedList
-                ? Optional.empty()
-                : parseElements(text, PLAIN_ELEMENT, ListCells::stripDelimiters, _ -> true);
-    }
-
-    /** Returns whether {@code text} has a comma, and starts with a parenthesis that closes only at its end. */
-    private static boolean isTuple(String text) {
-        if (!text.startsWith("(") || !text.endsWith(")") || !text.contains(",")) {
-            return false;
-        }
-        String unquoted = STRING_LITERAL.matcher(text).replaceAll("");
-        int depth = 1;
-        for (int index = 1; index < unquoted.length() - 1 && depth > 0; index++) {
-            if (unquoted.charAt(index) == '(') {
-                depth++;
-            } else if (unquoted.charAt(index) == ')') {
-                depth--;
-            }
-        }
-        return depth == 1;
-    }
-
-    static boolean isRVector(String strippedCell) {
-        return EMPTY_R_VECTORS.contains(strippedCell)
-                || R_VECTOR_START.matcher(strippedCell).lookingAt();
+        String content = text.substring(opening.end(), text.length() - 1);
+        return closingBracket.equals("}")
+                ? parseElements(content, POSTGRES_ELEMENT, ListCells::parsePostgresString, IS_POSTGRES_ELEMENT)
+                : parseElements(content, JSON_ELEMENT, ListCells::parseJsonString, IS_NUMBER);
     }
 
     private static Pattern compileElement(String quotedRegex) {

@@ -29,14 +29,15 @@ class InputFormatsTest {
 
     private final List<Operation> operations = new ArrayList<>();
     private ColumnMapping mapping = ColumnMapping.DEFAULT;
-    private List<String> warnings;
+    private List<String> optionalColumns = List.of();
+    private boolean hasLiteralRows;
     private Quoting quoting = Quoting.CHECKED;
 
     private List<Document> readDocuments(byte[] content) throws IOException {
         operations.clear();
-        DocumentReader reader = new DocumentReader(mapping, UTF_8, quoting);
+        DocumentReader reader = new DocumentReader(mapping, UTF_8, quoting, hasLiteralRows);
         try (ImportInput input = new ImportInput("-", new ByteArrayInputStream(content))) {
-            warnings = reader.checkColumns(List.of(input));
+            reader.checkColumns(List.of(input), optionalColumns);
             reader.readOperations("file", input.openStream(), operations::add);
         }
         return operations.stream().map(Operation::document).toList();
@@ -214,21 +215,13 @@ class InputFormatsTest {
 
     @Test
     void appliesOnlyTheQuotesAndEscapesOfTheListFormat() throws IOException {
-        assertThat(readListCell("{'90s,kids'}")).isEqualTo(List.of("'90s", "kids'"));
-        assertThat(readListCell("{'draft',\"a\\\\b\\\"\"}")).isEqualTo(List.of("'draft'", "a\\b\""));
+        assertThat(readListCell("{draft,\"a\\\\b\\\"\"}")).isEqualTo(List.of("draft", "a\\b\""));
         assertThat(readListCell("'C:\\temp', \"C:\\new\\\"")).isEqualTo(List.of("'C:\\temp'", "C:\\new\\"));
-        assertThat(readListCell("{'a', 'b'}")).isEqualTo(List.of("a", "b"));
     }
 
     @Test
     void readsAnEmptyPythonSet() throws IOException {
         assertThat(readListCell("set()")).isEqualTo(List.of());
-    }
-
-    @Test
-    void readsARowWhoseAttributesAreColumnNames() throws IOException {
-        assertThat(readDocuments("id,text,language,format\nhello,Hello,en,text\nhalo,Halo,id,text\n"))
-                .hasSize(2);
     }
 
     @Test
@@ -240,30 +233,38 @@ class InputFormatsTest {
     }
 
     @Test
-    void readsAPlainListOfBracketedElements() throws IOException {
-        assertThat(readListCell("[bug], [ui]")).isEqualTo(List.of("[bug]", "[ui]"));
+    void stopsBeforeARangeThatPrecedesTheFirstVectorOfAPipe() {
+        mapping = new ColumnMapping(
+                "id", List.of("text"), List.of(AttributeColumn.parseOption("tags:list")), List.of(), FeedColumns.NONE);
+
+        assertThatThrownBy(() -> readDocuments("id,text,tags\na,x,4\nb,x,1:3\nc,x,7\nd,x,\"c(1, 5)\"\n"))
+                .hasMessageContainingAll("file:3", "tags:split");
+        assertThat(operations).extracting(Operation::getId).containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"first\\nsecond", "a\\tb", "a\\vb", "a\\fb", "a\\0b", "C:\\\\Users", "\\N"})
+    void refusesAPossibleEscapeWhateverPrecedesIt(String cell) throws IOException {
+        String content = "id\ttext\n1\tC:\\new\\Files\n2\t" + cell + "\n";
+
+        assertThatThrownBy(() -> readDocuments(content)).hasMessageContainingAll("file:3", "--quoting backslash");
+        assertThat(readDocuments(content.replace('\t', ',')).getLast().text()).isEqualTo(cell);
+        for (Quoting explicit : List.of(Quoting.RFC4180, Quoting.NONE)) {
+            quoting = explicit;
+            assertThat(readDocuments(content).getLast().text()).isEqualTo(cell);
+        }
     }
 
     @Test
-    void readsARowWhoseIdAndTextAreTheSameColumnName() throws IOException {
-        assertThat(readDocuments("id,text,type\nsave,Save,button\ntype,Type,text\n"))
-                .hasSize(2);
-    }
-
-    @Test
-    void readsAFeedWithoutDeletesThatHasUnrelatedFlags() throws IOException {
+    void readsAFeedWithoutDeletesThatHasOtherFlagsIfTheColumnIsOptional() throws IOException {
         mapping = FEED;
         String row = "{\"id\":1,\"text\":\"a\",\"priority\":1,\"public\":true}";
 
+        assertThatThrownBy(() -> readDocuments(row)).hasMessageContaining("--optional-column deleted");
+        optionalColumns = List.of("deleted");
+        assertThat(readDocuments(row + "{\"id\":2,\"deleted\":true}")).hasSize(2);
+        assertThat(operations).extracting(Operation::isDelete).containsExactly(false, true);
         assertThat(readDocuments(row)).hasSize(1);
-        assertThat(warnings).singleElement().asString().contains("no row has 'deleted'", "'public'");
-        for (String name : List.of("related", "selected", "cameras", "model")) {
-            assertThat(readDocuments(row.replace("public", name))).hasSize(1);
-        }
-        for (String name : List.of("dleeted", "removed", "del_flag", "isDel", "delFlag", "isErased")) {
-            assertThatThrownBy(() -> readDocuments(row.replace("public", name)))
-                    .hasMessageContaining(name + "' could be meant");
-        }
     }
 
     @Test
@@ -302,15 +303,14 @@ class InputFormatsTest {
 
     @Test
     void skipsTheRuleBelowTheHeaderOfSqlcmd() throws IOException {
-        assertThat(readDocuments("id,text\n--,----\n1,a\nid,text\n--,----\n2,b\n--,--\n"))
+        assertThat(readDocuments("id,text\n--,----\n1,a\nid,text\n--,----\n2,b\n"))
                 .extracting(Document::id)
-                .containsExactly("1", "2", "--");
+                .containsExactly("1", "2");
     }
 
     @Test
-    void readsEmptyAndPlainListCells() throws IOException {
+    void readsEmptyListCells() throws IOException {
         assertThat(readListCell("[]")).isEqualTo(readListCell("{}")).isEqualTo(List.of());
-        assertThat(readListCell("[UI] menu,, 27\", (none)")).isEqualTo(List.of("[UI] menu", "27\"", "(none)"));
     }
 
     @ParameterizedTest
@@ -381,8 +381,8 @@ class InputFormatsTest {
 
     @Test
     void skipsARuleBetweenTheRowsOfAMarkdownTable() throws IOException {
-        assertThat(readDocuments("| id | text |\n|----|------|\n| 1 | a |\n|----|------|\n| - | - |\n| -- | b |\n"))
-                .containsExactly(new Document("1", "a"), new Document("-", "-"), new Document("--", "b"));
+        assertThat(readDocuments("| id | text |\n|----|------|\n| 1 | a |\n|----|------|\n| -- | b |\n"))
+                .containsExactly(new Document("1", "a"), new Document("--", "b"));
     }
 
     @Test
@@ -390,7 +390,6 @@ class InputFormatsTest {
         assertThat(readListCell("c(\"a\", \"b, c\")")).isEqualTo(List.of("a", "b, c"));
         assertThat(readListCell("list(1, 2)")).isEqualTo(List.of("1", "2"));
         assertThat(readListCell("character(0)")).isEqualTo(List.of());
-        assertThat(readListCell("c(x), f(x)")).isEqualTo(List.of("c(x)", "f(x)"));
         for (String cell : List.of("c(NA, \"a\")", "c(x = \"a\")", "c(\"a\", \"b", "list(c(\"a\"))")) {
             assertThatThrownBy(() -> readListCell(cell)).hasMessageContaining(ListCells.DESCRIPTION);
         }
@@ -412,7 +411,7 @@ class InputFormatsTest {
     @ParameterizedTest
     @ValueSource(strings = {"\n", "\r\r\n"})
     void skipsTheRulesOfAMarkdownTableWithoutOuterBars(String lineEnd) throws IOException {
-        assertThat(readDocuments("id | text\n--- | ---\n1 | a\n--- | ---\n- | -\n".replace("\n", lineEnd)))
+        assertThat(readDocuments("id | text\n--- | ---\n1 | a\n--- | ---\n- | b\n".replace("\n", lineEnd)))
                 .extracting(Document::id)
                 .containsExactly("1", "-");
     }
@@ -423,16 +422,21 @@ class InputFormatsTest {
         assertThat(readDocuments(table)).extracting(Document::id).containsExactly("1");
     }
 
-    @Test
-    void keepsARowOfDashesInAFileWithoutAHeaderRule() throws IOException {
-        assertThat(readDocuments("id|text\n1|a\n---|---\n"))
-                .extracting(Document::id)
-                .containsExactly("1", "---");
+    @ParameterizedTest
+    @ValueSource(strings = {"halo,id,text", "type,Type,text", "id,Indonesian,x", "Total,,5", "-,-,-", "---,---,---"})
+    void refusesAnAmbiguousRecordWhateverPrecedesItUnlessRowsAreLiteral(String record) throws IOException {
+        for (String previousId : List.of("1", "save")) {
+            String content = "id,text,type\n" + previousId + ",a,b\n" + record + "\n";
+            hasLiteralRows = false;
+            assertThatThrownBy(() -> readDocuments(content)).hasMessageContainingAll("file:3", "--literal-rows");
+            hasLiteralRows = true;
+            assertThat(readDocuments(content)).hasSize(2);
+        }
     }
 
     @Test
-    void keepsARowOfSingleDashesAfterABlankLine() throws IOException {
-        assertThat(readDocuments("id,text\n\n-,-\n")).containsExactly(new Document("-", "-"));
+    void doesNotTakeSingleDashesForARule() {
+        assertThatThrownBy(() -> readDocuments("id,text\n\n-,-\n")).hasMessageContainingAll("file:3", "--literal-rows");
     }
 
     private void readJsonFeed(String rows) {

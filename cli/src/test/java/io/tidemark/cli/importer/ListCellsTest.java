@@ -1,11 +1,13 @@
 package io.tidemark.cli.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.StringNode;
 
 class ListCellsTest {
     @Test
@@ -40,12 +42,26 @@ class ListCellsTest {
             strings = {
                 "(1) first, (2) second",
                 "(2024), draft (old)",
-                "f(x), g(y)",
+                "[bug], [ui]",
+                "{'90s,kids'}",
+                "{'a', 'b'}",
+                "1:3",
+                "2:-1",
+                "09:30",
                 "(1,000) units, box (large)",
                 "(1)",
                 "(Ann's) draft, copy (Bob's)"
             })
-    void keepsParenthesesInPlainElements(String cell) {
-        assertThat(ListCells.parseCell(cell)).contains(List.of(cell.split(", ?")));
+    void refusesAnAmbiguousCellAndNamesTheTypeThatSplitsIt(String cell) {
+        assertThatThrownBy(() -> AttributeColumn.parseOption("tags:list").convertValue(StringNode.valueOf(cell)))
+                .hasMessageContaining("--attribute tags:split");
+        assertThat(AttributeColumn.parseOption("tags:split").convertValue(StringNode.valueOf(cell)))
+                .isEqualTo(List.of(cell.split(", ?")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"f(x), g(y)", "1:3, 10:30", "menu [UI], 27\", (none)"})
+    void splitsACellWithoutAnOpeningBracket(String cell) {
+        assertThat(ListCells.parseCell(cell)).contains(List.of(cell.split(", ")));
     }
 }

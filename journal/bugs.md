@@ -32,7 +32,6 @@ and D numbers are disagreements between documents.
 | K50, the rest: very large responses in a heap below 1 GiB | `MemoryBudgetTest` | [entry](k50-shared-response-memory.md) |
 | K66, K67; the cause is shown in simulation only, and two fixes failed | `ReadQueueTest` | [entry](k66-shedding-sustains-itself.md) |
 | K41: refusals after an outage; shown in simulation | `ReadQueueTest` | [entry](k41-refusals-after-an-outage.md) |
-| `import_range_row_blocks_resume`, the rest: a pipe | `RangeCellCheckTest` | [entry](import-r-range.md) |
 | K49, the rest: `large_writes_refused_on_slow_cores`; intermittent, and no fix was attempted | `LimitsTest` | [entry](k49-concurrent-large-writes.md) |
 | `unreadable_copy_of_lost_object`; no fix was attempted | `UnreadableCopyTest` | [entry](unreadable-cached-file.md) |
 | `waiting_results_hold_permit`, the rest: a reader that stalls before the repeated query | `WaitingSearchPermitTest` | [entry](waiting-results-hold-permit.md) |
@@ -208,7 +207,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [import_list_unescapes_text](import-list-unescapes-text.md) | `InputFormatsTest` |
 | [import_markdown_rule_row](import-markdown-rule-row.md) | `InputFormatsTest` |
 | [import_markdown_rule_without_outer_bars](import-markdown-rule-row.md) | `InputFormatsTest` |
-| [import_misread_cells](import-misread-cells.md) | `EscapeCheckTest` |
+| [import_misread_cells](import-misread-cells.md) | `InputFormatsTest` |
 | [import_misses_loss_during_final_wait](import-misses-loss-during-final-wait.md) | `ImportOutageTest` |
 | [import_mysql_output](import-mysql-output.md) | `InputFormatsTest` |
 | [import_null_hides_nested_column](import-null-hides-nested-column.md) | `InputFormatsTest` |
@@ -218,7 +217,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [import_psql_continuation](import-psql-continuation.md) | `InputFormatsTest` |
 | [import_python_containers](import-python-containers.md) | `ListCellsTest` |
 | [import_r_vectors](import-r-vectors.md) | `InputFormatsTest` |
-| [import_range_row_blocks_resume](import-r-range.md) | `RangeCellCheckTest` |
+| [import_range_row_blocks_resume](import-r-range.md) | `InputFormatsTest` |
 | [import_refuses_valid_rows](import-refuses-valid-rows.md) | `InputFormatsTest` |
 | [import_renamed_second_header](import-renamed-second-header.md) | `InputFormatsTest` |
 | [import_repeated_header_rule](import-header-rule.md) | `InputFormatsTest` |

@@ -32,7 +32,7 @@ import picocli.CommandLine.Spec;
         description = "Loads a whole-corpus workload and times each operation, one request at a time.",
         showDefaultValues = true)
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
-final class OperationsCommand implements Callable<Integer> {
+public final class OperationsCommand implements Callable<Integer> {
     private static final int LOAD_PARALLELISM = 8;
 
     @Spec

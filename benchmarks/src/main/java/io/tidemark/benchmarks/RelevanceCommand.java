@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
         mixinStandardHelpOptions = true,
         showDefaultValues = true)
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
-final class RelevanceCommand implements Callable<Integer> {
+public final class RelevanceCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 

@@ -39,7 +39,7 @@ import picocli.CommandLine.Spec;
         mixinStandardHelpOptions = true,
         showDefaultValues = true)
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
-final class RunCommand implements Callable<Integer> {
+public final class RunCommand implements Callable<Integer> {
     private record Trial(List<Gate> failedGates, TrialReport measurements) {}
 
     private record Result(double goodput, Loader.@Nullable Result load, List<Trial> trials) {}

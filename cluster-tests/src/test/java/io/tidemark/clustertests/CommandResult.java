@@ -2,7 +2,7 @@ package io.tidemark.clustertests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.benchmarks.ToolsMain;
+import io.tidemark.benchmarks.launcher.ToolsMain;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.URI;

@@ -3,7 +3,7 @@ package io.tidemark.clustertests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
-import io.tidemark.benchmarks.ToolsMain;
+import io.tidemark.benchmarks.launcher.ToolsMain;
 import io.tidemark.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;

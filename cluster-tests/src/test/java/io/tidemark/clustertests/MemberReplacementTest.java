@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
-import io.tidemark.benchmarks.ToolsMain;
 import io.tidemark.benchmarks.cluster.ClusterNode;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
+import io.tidemark.benchmarks.launcher.ToolsMain;
 import io.tidemark.client.Document;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.TidemarkClient;

@@ -2,8 +2,8 @@ package io.tidemark.clustertests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.benchmarks.ToolsMain;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
+import io.tidemark.benchmarks.launcher.ToolsMain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,5 +1,9 @@
-package io.tidemark.benchmarks;
+package io.tidemark.benchmarks.launcher;
 
+import io.tidemark.benchmarks.GenerateCommand;
+import io.tidemark.benchmarks.OperationsCommand;
+import io.tidemark.benchmarks.RelevanceCommand;
+import io.tidemark.benchmarks.RunCommand;
 import io.tidemark.benchmarks.failure.FailureCommand;
 import io.tidemark.benchmarks.fairness.FairnessCommand;
 import io.tidemark.benchmarks.fanout.FanOutCommand;

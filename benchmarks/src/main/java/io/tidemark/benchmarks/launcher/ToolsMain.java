@@ -1,4 +1,4 @@
-package io.tidemark.benchmarks;
+package io.tidemark.benchmarks.launcher;
 
 import io.tidemark.cli.Main;
 import io.tidemark.verifier.VerifyCommand;

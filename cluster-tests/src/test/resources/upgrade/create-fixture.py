@@ -2,13 +2,16 @@
 """Writes the archive that UpgradeTest opens: a data directory, and the responses of the release that wrote it.
 
 Usage: create-fixture.py RELEASE_DIRECTORY/bin/tidemark OUTPUT.zip
-It uses the features of the newest release. An older archive came from this script at that archive's commit.
+It uses the features of release 0.5.0. An older archive came from this script at that archive's commit.
 """
 
 import collections
+import contextlib
 import json
+import os
 import pathlib
 import random
+import signal
 import subprocess
 import sys
 import tempfile
@@ -41,6 +44,7 @@ COLLECTIONS = {
     "articles": {"partitions": 2, "analyzer": "english", "vector_dimensions": len(QUERY_VECTOR)},
     "dropped": {"partitions": 2},
 }
+LOSS_COLLECTIONS = ["applied-loss", "unapplied-loss"]
 MAX_VERSION = 100
 TOPOLOGY_FIELDS = ["partition_count", "log_shard_count", "keyword_replica_count", "vector_replica_count"]
 generator = random.Random(1)
@@ -62,7 +66,7 @@ def generate_upsert(collection, document_id):
     upsert = {"id": document_id, "text": generator.choice(TEXTS), "attributes": attributes}
     if generator.random() < 0.3:
         upsert["version"] = generator.randrange(MAX_VERSION)
-    if "vector_dimensions" in COLLECTIONS[collection] and generator.random() < 0.9:
+    if "vector_dimensions" in COLLECTIONS.get(collection, {}) and generator.random() < 0.9:
         upsert["vector"] = [generator.randint(-4, 4) / 4 for _ in QUERY_VECTOR]
     return upsert
 
@@ -113,13 +117,54 @@ def write_history(url):
     return timestamps
 
 
-def list_requests(timestamps, pin_id):
+def wait_until(condition, description):
+    deadline = time.monotonic() + 300
+    while not condition():
+        assert time.monotonic() < deadline, f"Timed out waiting for {description}"
+        time.sleep(0.2)
+
+
+def write_truncated_batch(url, collection, id_count, operation_count):
+    commit_ts = write_batch(url, collection, id_count, operation_count)
+    path = f"/v1/collections/{collection}/changes?after_ts={commit_ts - 1}&limit=1"
+    wait_until(lambda: send_request(url, "GET", path)[0] == 410, "the truncation of the log")
+    return commit_ts
+
+
+def lose_segments(launcher, directory):
+    """Deletes all copies of one text file of each of LOSS_COLLECTIONS. Returns a snapshot that needs the first."""
+    with run_cluster(launcher, directory, "1s") as url:
+        for collection in LOSS_COLLECTIONS:
+            send_request(url, "PUT", f"/v1/collections/{collection}", {"partitions": 1})
+        write_truncated_batch(url, "applied-loss", 900, 900)
+        intact_files = set(directory.glob("objects/*.text"))
+        lost_ts = write_truncated_batch(url, "applied-loss", 100, 40)
+        write_truncated_batch(url, "unapplied-loss", 40, 40)
+    for lost_file in set(directory.glob("objects/*.text")) - intact_files:
+        for copy in list(directory.rglob(lost_file.name)):
+            copy.unlink()
+    return lost_ts
+
+
+def list_losses(url):
+    return send_request(url, "GET", "/v1/admin/losses")[1]["losses"]
+
+
+def accept_loss(url, collection):
+    segments = [loss["segment"] for loss in list_losses(url) if loss["collections"] == [collection]]
+    assert len(segments) == 1, segments
+    assert send_request(url, "POST", "/v1/admin/accept-loss", {"segments": segments})[0] == 200
+
+
+def list_requests(timestamps, lost_ts, pin_id):
     # A renewal also restores a pin that has expired since the archive was written.
     yield "PUT", f"/v1/pins/{pin_id}", {}
     yield "GET", "/v1/status", None
     yield "GET", "/v1/collections", None
     yield "GET", "/v1/collections/dropped", None
-    for collection, id_count in [("tickets", 4400), ("tenant", 50), ("articles", 300)]:
+    yield "GET", f"/v1/collections/applied-loss/changes?after_ts={lost_ts}", None
+    yield "POST", "/v1/collections/applied-loss/scan", {"snapshot_ts": lost_ts}
+    for collection, id_count in [("tickets", 4400), ("tenant", 50), ("articles", 300), ("applied-loss", 900)]:
         path = f"/v1/collections/{collection}"
         yield "GET", path, None
         yield "GET", f"{path}/changes?after_ts={timestamps[1 if collection == 'tenant' else 3]}&limit=2", None
@@ -134,7 +179,7 @@ def list_requests(timestamps, pin_id):
             yield "POST", path + "/scan", {"limit": 5, **common}
             for mode in ["keyword", "vector", "hybrid"]:
                 search = {"query": "refund charges café 請求", "mode": mode, "exact": True, "limit": 5, **common}
-                if mode != "keyword" and "vector_dimensions" in COLLECTIONS[collection]:
+                if mode != "keyword" and "vector_dimensions" in COLLECTIONS.get(collection, {}):
                     search["vector"] = QUERY_VECTOR
                 if mode == "keyword":
                     search |= {"count": True, "facets": ["group", "tags"]}
@@ -143,14 +188,14 @@ def list_requests(timestamps, pin_id):
             yield "POST", path + "/search", {"query": "late p", "prefix": True, "sort": {"field": "priority"}, **common}
 
 
-def record_exchanges(url, timestamps):
+def record_exchanges(url, timestamps, lost_ts):
     exchanges = []
     pin_id = send_request(url, "GET", "/v1/pins")[1]["pins"][0]["pin_id"]
-    requests = collections.deque(list_requests(timestamps, pin_id))
+    requests = collections.deque(list_requests(timestamps, lost_ts, pin_id))
     while requests:
         method, path, body = requests.popleft()
         status, response = send_request(url, method, path, body)
-        assert status in (200, 404), response
+        assert status in (200, 404, 410), response
         if path == "/v1/status":
             response = {name: response[name] for name in TOPOLOGY_FIELDS}
         if body and "cursor" not in body and response.get("next_cursor"):
@@ -162,6 +207,23 @@ def record_exchanges(url, timestamps):
     return exchanges
 
 
+@contextlib.contextmanager
+def run_cluster(launcher, directory, log_retention):
+    """Yields the URL of the broker."""
+    description_file = directory / "cluster.json"
+    description_file.unlink(missing_ok=True)
+    command = [launcher, "cluster", "up", "--port=0", "--partitions=2", "--replicas=1"]
+    command += [f"--data-directory={directory}", "--set=flush_interval=2s"]
+    command += ["--set=snapshot_retention=876000h", f"--set=log_retention={log_retention}"]
+    cluster = subprocess.Popen(command)
+    try:
+        wait_until(lambda: description_file.exists() or cluster.poll() is not None, "the cluster to start")
+        yield json.loads(description_file.read_text())["brokers"][0]
+    finally:
+        cluster.terminate()
+        cluster.wait(60)
+
+
 def main(launcher, output_path):
     with tempfile.TemporaryDirectory() as directory_name:
         directory = pathlib.Path(directory_name)
@@ -169,20 +231,16 @@ def main(launcher, output_path):
         (directory / "layout.json").write_text(
             json.dumps({"format_version": 1, "partition_count": 2, "rpc_ports": ports})
         )
-        command = [launcher, "cluster", "up", "--port=0", "--partitions=2", "--replicas=1"]
-        command += [f"--data-directory={directory}", "--set=flush_interval=2s"]
-        command += ["--set=snapshot_retention=876000h", "--set=log_retention=876000h"]
-        cluster = subprocess.Popen(command)
-        try:
-            deadline = time.monotonic() + 300
-            while not (directory / "cluster.json").exists():
-                assert cluster.poll() is None and time.monotonic() < deadline, "The cluster did not start"
-                time.sleep(0.2)
-            url = json.loads((directory / "cluster.json").read_text())["brokers"][0]
-            exchanges = record_exchanges(url, write_history(url))
-        finally:
-            cluster.terminate()
-            cluster.wait(60)
+        lost_ts = lose_segments(launcher, directory)
+        with run_cluster(launcher, directory, "876000h") as url:
+            wait_until(lambda: len(list_losses(url)) == 2, "two lost segments")
+            accept_loss(url, "applied-loss")
+            wait_until(lambda: len(list_losses(url)) == 1, "the indexer to apply the loss")
+            write_batch(url, "applied-loss", 100, 40)
+            exchanges = record_exchanges(url, write_history(url), lost_ts)
+            nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
+            os.kill(next(node["pid"] for node in nodes if node["name"] == "indexer-0"), signal.SIGKILL)
+            accept_loss(url, "unapplied-loss")
         with zipfile.ZipFile(output_path, "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
             archive.writestr("exchanges.json", json.dumps(exchanges))
             for path in sorted(directory.rglob("*")):

@@ -8,7 +8,7 @@ and D numbers are disagreements between documents.
 | Bug | Test | Journal |
 |---|---|---|
 | `restore_before_loss_drops_patched_documents`; no fix was attempted | `AcceptedLossTest` | [entry](restore-before-loss-drops-patched-documents.md) |
-| `store_copy_outlasts_erasure_delay`, under a tight `max_erasure_delay`; it conflicts with P9 | `CatalogBackupWriterTest` | [entry](slow-store-copy.md) |
+| `store_copy_outlasts_erasure_delay`, under a tight `max_erasure_delay`; it conflicts with P9 | `CheckpointWriterTest` | [entry](slow-store-copy.md) |
 | A return to a backup with a slow wall clock, if no node has evidence; no fix is possible | `ClockFailoverTest` | [entry](restore-with-slow-clock.md) |
 | K10, the rest: foreign log disks of 0.3.0 that match by coincidence; no fix is possible | `ShardProvenanceTest` | [entry](k10-foreign-log-disks-confirm-each-other.md) |
 | `import_older_delete_wins`, the rest: rows that an earlier release imported; no fix is possible | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
@@ -136,7 +136,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [operator/mistyped_bucket_stops_flushes](mistyped-bucket-stops-flushes.md) | `ClusterIdentityTest`, `S3FaultTest`, `PlacementPlannerTest` |
 | [operator/recent_backup_after_backlog](recent-backup-after-backlog.md) | `ControllerSimulationTest`, `LogRetentionTest` |
 | [operator/recover_after_repair_omits_documents](recover-after-repair-omits-documents.md) | `RecoveryPointTest`, `HistoryRepairTest` |
-| [operator/recover_reports_old_timestamp](recover-reports-old-timestamp.md) | `CatalogBackupWriterTest` |
+| [operator/recover_reports_old_timestamp](recover-reports-old-timestamp.md) | `CheckpointWriterTest` |
 | [operator/repair_after_loss_deletes_documents](repair-after-loss-deletes-documents.md) | `AcceptedLossTest` |
 | [operator/restore_keeps_reader_runs](restore-keeps-reader-runs.md) | `DeltaCheckpointTest` |
 | [operator/restore_loses_history_only_output](restore-loses-history-only-output.md) | `HistoryRepairTest` |
@@ -229,7 +229,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [large_write_answered_after_timeout](large-write-answered-after-timeout.md) | `WriteTimeoutTest` |
 | [leader_crash_during_removal_stops_group](leader-crash-during-removal-stops-group.md) | `MembershipChangeTest` |
 | [log_metadata_exhausts_controllers](log-metadata-exhausts-controllers.md) | `ControllerMemberTest`, `ControllerMemoryTest` |
-| [long_copy_after_repair_loses_documents](slow-store-copy.md) | `CatalogBackupHoldTest` |
+| [long_copy_after_repair_loses_documents](slow-store-copy.md) | `CheckpointHoldTest` |
 | [lost_legacy_segment_refuses_later_collections](lost-legacy-segment-refuses-later-collections.md) | `LostSegmentTest` |
 | [lost_legacy_segment_stops_all_flushes](lost-legacy-segment-stops-all-flushes.md) | `AcceptedLossTest` |
 | [lost_member_counts_in_four](lost-member-counts-in-four.md) | `MembershipChangeTest` |
@@ -281,12 +281,12 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [slow_scans_exhaust_broker](slow-scans-exhaust-broker.md) | `StalledClientTest` |
 | [spare_without_store_delays_replacement](spare-without-store-delays-replacement.md) | `StalledReplicaTest` |
 | [stale_copy_at_another_endpoint](stale-copy-at-another-endpoint.md) | `StoreOwnershipTest` |
-| [stalled_deletes_stop_catalog_backups](stalled-deletes-stop-catalog-backups.md) | `GarbageCollectorTest` |
+| [stalled_deletes_stop_checkpoints](stalled-deletes-stop-catalog-backups.md) | `GarbageCollectorTest` |
 | [stalled_requests_to_controller_not_relayed](stalled-requests-to-controller-not-relayed.md) | `ControllerClusterTest` |
 | [starting_indexer_keeps_name](starting-indexer-keeps-name.md) | `NodeRegistryTest` |
 | [stop_not_announced_to_slow_calls](stop-not-announced-to-slow-calls.md) | `BrokerShutdownTest` |
 | [stopped_reader_deletes_last_copy](stopped-reader-deletes-last-copy.md) | `LostSegmentTest` |
-| [store_copy_of_over_an_hour](slow-store-copy.md) | `CatalogBackupWriterTest` |
+| [store_copy_of_over_an_hour](slow-store-copy.md) | `CheckpointWriterTest` |
 | [store_outage_blocks_other_roles](store-outage-blocks-other-roles.md) | `OperatorCommandsTest` |
 | [striped_permits_refuse_other_collection](striped-permits-refuse-other-collection.md) | `LargeRequestParserTest` |
 | [temporary_file_read_as_upload_id](temporary-file-read-as-upload-id.md) | `S3ObjectStoreTest` |
@@ -431,7 +431,7 @@ New leads, not followed up:
 - In one of five runs, a broker that was cut off from the controller's leader served no write for 7 s after its relaying follower was paused. `LeaderRelay` retries failed routes.
 - After the loss of a compacted range, a pin may hold an older range in the log beyond the loss's merge records. A repair from that range would undo the loss there.
 - `purge` may succeed while a second reader with the same name holds the data.
-- An unreadable newest catalog backup may block an indexer's start.
+- An unreadable newest checkpoint may block an indexer's start.
 - Clients that stall within a batch's first 256 bytes share one connection quota.
 - Seen once: `min_ts_not_reached` 8 s after the last fault. Refusals came up to 1.4 s late on saturated cores.
 - The simulated readers of `benchmarks/fan-out` throw `IndexOutOfBoundsException` before the first trial.

@@ -3,7 +3,7 @@ package io.tidemark.cli;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import io.tidemark.api.cluster.AcceptedLosses;
-import io.tidemark.api.proto.CatalogBackup;
+import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.cli.importer.BatchWriter;
@@ -15,7 +15,7 @@ import io.tidemark.client.Analyzer;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.indexer.checkpoint.CatalogBackups;
+import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.server.identity.StoreOwnership;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
@@ -61,7 +61,7 @@ public final class RecoverCommand implements Callable<Integer> {
             description = "Also recovers write requests that only some partitions have flushed, in part.")
     private boolean isLatest;
 
-    @Option(names = "--catalog", paramLabel = "KEY", description = "The catalog backup to read. Default: the newest.")
+    @Option(names = "--catalog", paramLabel = "KEY", description = "The checkpoint to read. Default: the newest.")
     private String catalogKey = "";
 
     @Option(names = "--overwrite", description = "Writes into collections that exist, as after an interrupted run.")
@@ -87,7 +87,7 @@ public final class RecoverCommand implements Callable<Integer> {
         }
         try (ObjectStore store = ObjectStore.open(location);
                 TidemarkClient client = brokers.createInteractiveClient()) {
-            CatalogBackup backup = readBackup(store);
+            Checkpoint backup = readBackup(store);
             List<RecoveryPoint> points = selectPoints(backup);
             if (!overwrites) {
                 points.forEach(point -> checkAbsent(client, point.collection().getName()));
@@ -113,19 +113,19 @@ public final class RecoverCommand implements Callable<Integer> {
         return damagedPartitions.isEmpty() && isSearchable ? 0 : 1;
     }
 
-    private CatalogBackup readBackup(ObjectStore store) throws IOException {
+    private Checkpoint readBackup(ObjectStore store) throws IOException {
         if (!catalogKey.isEmpty()) {
-            List<String> keys = CatalogBackups.listKeys(store);
-            CatalogBackup named = keys.contains(catalogKey) ? CatalogBackups.readBackup(store, catalogKey) : null;
+            List<String> keys = Checkpoints.listKeys(store);
+            Checkpoint named = keys.contains(catalogKey) ? Checkpoints.readCheckpoint(store, catalogKey) : null;
             if (named == null) {
                 throw new IOException("--catalog " + catalogKey + " is missing or damaged; the store has " + keys);
             }
             return named;
         }
-        CatalogBackup newest = CatalogBackups.readNewest(
-                store, key -> printMessage("warning: " + key + " is damaged; trying an older catalog backup"));
+        Checkpoint newest = Checkpoints.readNewest(
+                store, key -> printMessage("warning: " + key + " is damaged; trying an older checkpoint"));
         if (newest == null) {
-            throw new IOException("--object-store " + location + " has no catalog backup; pass the location that the"
+            throw new IOException("--object-store " + location + " has no checkpoint; pass the location that the"
                     + " lost cluster's indexers used. Release 0.3.0 wrote none");
         }
         return newest;
@@ -135,14 +135,14 @@ public final class RecoverCommand implements Callable<Integer> {
      * A copy of a running cluster's store can lack segments of its newest backups. An older one has fewer writes in all
      * partitions, so the operator chooses.
      */
-    private void printCompleteBackup(ObjectStore store, CatalogBackup used) throws IOException {
+    private void printCompleteBackup(ObjectStore store, Checkpoint used) throws IOException {
         Set<String> storedKeys = Set.copyOf(store.listKeys(""));
-        for (String key : CatalogBackups.listKeys(store).reversed()) {
-            CatalogBackup backup = CatalogBackups.readBackup(store, key);
-            List<String> segmentKeys = backup == null ? List.of() : CatalogBackups.listSegmentKeys(backup);
+        for (String key : Checkpoints.listKeys(store).reversed()) {
+            Checkpoint backup = Checkpoints.readCheckpoint(store, key);
+            List<String> segmentKeys = backup == null ? List.of() : Checkpoints.listSegmentKeys(backup);
             if (!segmentKeys.isEmpty() && storedKeys.containsAll(segmentKeys)) {
                 if (!used.equals(backup)) {
-                    printMessage("The store has all objects of another catalog backup. To recover that one instead,"
+                    printMessage("The store has all objects of another checkpoint. To recover that one instead,"
                             + " drop the recovered collections and pass --catalog " + key);
                 }
                 return;
@@ -150,11 +150,11 @@ public final class RecoverCommand implements Callable<Integer> {
         }
     }
 
-    private List<RecoveryPoint> selectPoints(CatalogBackup backup) {
+    private List<RecoveryPoint> selectPoints(Checkpoint backup) {
         Set<String> unknownNames = new TreeSet<>(collectionNames);
         backup.getCollectionsList().forEach(collection -> unknownNames.remove(collection.getName()));
         if (!unknownNames.isEmpty()) {
-            throw new IllegalArgumentException("The catalog backup has no collection named " + unknownNames);
+            throw new IllegalArgumentException("The checkpoint has no collection named " + unknownNames);
         }
         return backup.getCollectionsList().stream()
                 .filter(collection -> collectionNames.isEmpty() || collectionNames.contains(collection.getName()))
@@ -221,7 +221,7 @@ public final class RecoverCommand implements Callable<Integer> {
         rowCountsByCollection.merge(name, counts.getRowCount() - earlierRowCount, Long::sum);
     }
 
-    private void printResult(RecoveryPoint point, CatalogBackup backup) {
+    private void printResult(RecoveryPoint point, Checkpoint backup) {
         List<Integer> lossPartitions = point.tsByPartition().keySet().stream()
                 .filter(partition -> AcceptedLosses.findLatestLoss(backup.getManifests(partition), point.collection())
                         .isPresent())

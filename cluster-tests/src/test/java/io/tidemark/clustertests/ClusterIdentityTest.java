@@ -11,7 +11,7 @@ import com.google.common.primitives.Bytes;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
-import io.tidemark.api.proto.CatalogBackup;
+import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.Analyzer;
 import io.tidemark.client.CollectionSettings;
@@ -25,7 +25,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
-import io.tidemark.indexer.checkpoint.CatalogBackups;
+import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -110,7 +110,7 @@ class ClusterIdentityTest {
         foreignCursor = foreign.search("articles", SearchRequest.of("refund")).nextCursor();
         foreignPinId = foreign.createPin(Duration.ofHours(1)).pinId();
         await().atMost(TIMEOUT).until(() -> {
-            CatalogBackup backup = CatalogBackups.readNewest(
+            Checkpoint backup = Checkpoints.readNewest(
                     ObjectStore.open(foreignDirectory.resolve("objects").toString()), _ -> {});
             return backup != null
                     && backup.getManifestsList().stream().allMatch(manifest -> manifest.getFlushedTs() >= lastCommitTs);
@@ -324,8 +324,8 @@ class ClusterIdentityTest {
             for (String key : source.listKeys("")) {
                 source.getObject(key, copy.resolve(key));
             }
-            completeKey = CatalogBackups.listKeys(source).getLast();
-            CatalogBackup.Builder later = CatalogBackups.readBackup(source, completeKey).toBuilder();
+            completeKey = Checkpoints.listKeys(source).getLast();
+            Checkpoint.Builder later = Checkpoints.readCheckpoint(source, completeKey).toBuilder();
             later.getManifestsBuilderList()
                     .forEach(manifest -> manifest.getSegmentsBuilderList()
                             .forEach(segment -> segment.setName(segment.getName() + "-9")));

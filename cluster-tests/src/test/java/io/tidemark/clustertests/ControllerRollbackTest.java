@@ -5,12 +5,12 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.tidemark.api.proto.CatalogBackup;
+import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
-import io.tidemark.indexer.checkpoint.CatalogBackups;
+import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +48,7 @@ class ControllerRollbackTest {
                     "tickets",
                     WriteRequest.ofUpserts(List.of(marker.createDocument())).withTimeoutMs(30_000));
             await().atMost(TIMEOUT).until(() -> {
-                CatalogBackup backup = CatalogBackups.readNewest(objects, _ -> {});
+                Checkpoint backup = Checkpoints.readNewest(objects, _ -> {});
                 return backup != null && backup.getManifests(0).getFlushedTs() >= commitTs;
             });
 
@@ -82,7 +82,7 @@ class ControllerRollbackTest {
             long commitTs = client.write(
                     "tickets", WriteRequest.ofDeletes(List.of("old")).withTimeoutMs(30_000));
             await().atMost(TIMEOUT).until(() -> {
-                CatalogBackup backup = CatalogBackups.readNewest(objects, _ -> {});
+                Checkpoint backup = Checkpoints.readNewest(objects, _ -> {});
                 return backup != null && backup.getLastWrite().getTs() >= commitTs;
             });
 

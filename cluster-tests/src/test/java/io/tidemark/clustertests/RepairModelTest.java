@@ -9,7 +9,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.Partitioning;
-import io.tidemark.api.proto.CatalogBackup;
+import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
@@ -25,7 +25,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
-import io.tidemark.indexer.checkpoint.CatalogBackups;
+import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -170,7 +170,7 @@ class RepairModelTest {
                 .hasSameSizeAs(client.getStatusJson().get("damaged_objects")));
         List<SegmentLoss> losses = client.listLosses();
         try (ObjectStore store = ObjectStore.open(getStore().toString())) {
-            waitUntilAsserted(() -> assertThat(CatalogBackups.readNewest(store, _ -> {})
+            waitUntilAsserted(() -> assertThat(Checkpoints.readNewest(store, _ -> {})
                             .getManifests(0)
                             .getDamageList())
                     .hasSameSizeAs(losses));
@@ -208,7 +208,7 @@ class RepairModelTest {
         try (ObjectStore store = ObjectStore.open(getCopy().toString())) {
             return LongStream.concat(
                             losses.stream().mapToLong(SegmentLoss::afterTs),
-                            CatalogBackups.readNewest(store, _ -> {}).getManifests(0).getSegmentsList().stream()
+                            Checkpoints.readNewest(store, _ -> {}).getManifests(0).getSegmentsList().stream()
                                     .filter(segment ->
                                             segment.getExpiresTs() == 0 && segment.getThroughTs() >= firstVersionTs)
                                     .mapToLong(SegmentInfo::getAfterTs))
@@ -232,7 +232,7 @@ class RepairModelTest {
     private void recoverCollection() throws IOException {
         try (ObjectStore store = ObjectStore.open(getStore().toString())) {
             waitUntilAsserted(
-                    () -> assertThat(CatalogBackups.readNewest(store, _ -> {}).getManifestsList())
+                    () -> assertThat(Checkpoints.readNewest(store, _ -> {}).getManifestsList())
                             .allMatch(manifest -> manifest.getFlushedTs() >= commitTs));
         }
         copyStore();
@@ -251,7 +251,7 @@ class RepairModelTest {
     /** Adds a backup in which partition 0 retains no snapshot that partition 1 has flushed. */
     private void verifyPartialRecoveryFails() throws IOException {
         try (ObjectStore store = ObjectStore.open(getCopy().toString())) {
-            CatalogBackup.Builder backup = CatalogBackups.readNewest(store, _ -> {}).toBuilder();
+            Checkpoint.Builder backup = Checkpoints.readNewest(store, _ -> {}).toBuilder();
             backup.setOldestSnapshotTimestamps(0, commitTs)
                     .getManifestsBuilder(0)
                     .setFlushedTs(commitTs);

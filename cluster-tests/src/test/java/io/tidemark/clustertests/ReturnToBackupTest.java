@@ -9,7 +9,7 @@ import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
-import io.tidemark.indexer.checkpoint.CatalogBackups;
+import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,7 +99,7 @@ class ReturnToBackupTest {
             }
         }
         try (ObjectStore store = ObjectStore.open(target.resolve("objects").toString())) {
-            store.deleteObjects(CatalogBackups.listKeys(store));
+            store.deleteObjects(Checkpoints.listKeys(store));
         }
         cluster.listNodes().forEach(node -> cluster.restartNode(node.name()));
         WAIT.until(() -> TestClients.sendGet(cluster.getBrokers().getFirst().resolve("/readyz"))

@@ -15,8 +15,8 @@ import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentFiles;
-import io.tidemark.indexer.checkpoint.CatalogBackupWriter;
-import io.tidemark.indexer.checkpoint.CatalogBackups;
+import io.tidemark.indexer.checkpoint.CheckpointWriter;
+import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.indexer.store.SegmentCache;
@@ -144,13 +144,13 @@ abstract class RepairFixture {
         return copy;
     }
 
-    /** The indexer may have stopped before it wrote the backup of its last flush. */
+    /** The indexer may have stopped before it wrote the checkpoint of its last flush. */
     Map<Path, byte[]> copyStoreWithCatalog() throws IOException {
-        new CatalogBackupWriter(controller, cluster.store, directory, Duration.ZERO).updateBackup();
+        new CheckpointWriter(controller, cluster.store, directory, Duration.ZERO).updateCheckpoint();
         Map<Path, byte[]> copy = copyStore();
         Path catalog = directory
                 .resolve("store")
-                .resolve(CatalogBackups.listKeys(cluster.store).getLast());
+                .resolve(Checkpoints.listKeys(cluster.store).getLast());
         copy.put(catalog, Files.readAllBytes(catalog));
         return copy;
     }

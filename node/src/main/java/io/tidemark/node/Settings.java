@@ -51,7 +51,7 @@ public record Settings(
      * store's size and the controller's ledger under a {@code log_retention} of days.
      */
     public static final Duration MAX_DENSE_COPY_HOLD = Duration.ofHours(1).plus(STORE_COPY_MARGIN);
-    /** For the rest of the hold, it keeps one catalog backup of each such interval, with its segments. */
+    /** For the rest of the hold, it keeps one checkpoint of each such interval, with its segments. */
     public static final Duration SPARSE_COPY_HOLD_INTERVAL = Duration.ofMinutes(15);
 
     private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,8})(ms|s|m|h)");
@@ -112,7 +112,7 @@ public record Settings(
 
     /**
      * Returns how long the store keeps a replaced object that a running copy needs: the duration of the longest copy, plus
-     * the age of the copy's catalog backup, as far as {@code max_erasure_delay} allows.
+     * the age of the copy's checkpoint, as far as {@code max_erasure_delay} allows.
      */
     public Duration computeStoreCopyHold() {
         return Collections.min(

@@ -2,7 +2,7 @@ package io.tidemark.cli.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.api.proto.CatalogBackup;
+import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,7 @@ class RecoveryPointTest {
 
     @Test
     void noPartitionIsReadAtASnapshotThatAnAcceptedLossHasEnded() {
-        CatalogBackup.Builder backup = createBackup(5).toBuilder();
+        Checkpoint.Builder backup = createBackup(5).toBuilder();
         backup.getManifestsBuilder(3).setGcHorizonTs(45);
 
         assertThat(RecoveryPoint.findSnapshot(backup.build(), COLLECTION).tsByPartition())
@@ -38,7 +38,7 @@ class RecoveryPointTest {
 
     @Test
     void readsSegmentsThatHaveNotChangedSinceTheHorizonPassedThem() {
-        CatalogBackup backup = createBackup(35).toBuilder()
+        Checkpoint backup = createBackup(35).toBuilder()
                 .addAllOldestSnapshotTimestamps(List.of(0L, 20L, 20L, 5L))
                 .build();
 
@@ -52,8 +52,8 @@ class RecoveryPointTest {
                 .isEqualTo(Map.of(1, 20L, 2, 30L, 3, 40L));
     }
 
-    private static CatalogBackup createBackup(long gcHorizonTs) {
-        CatalogBackup.Builder backup = CatalogBackup.newBuilder().setGcHorizonTs(gcHorizonTs);
+    private static Checkpoint createBackup(long gcHorizonTs) {
+        Checkpoint.Builder backup = Checkpoint.newBuilder().setGcHorizonTs(gcHorizonTs);
         for (int partition = 0; partition < 4; partition++) {
             backup.addManifestsBuilder().setPartition(partition).setFlushedTs(10L * (partition + 1));
         }

@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 /**
  * Keeps the replaced segments that a running copy of the store may have listed, and that the log cannot rebuild. Such a copy
  * lacks their replacements. Nothing ends the hold early: erasures wait for it, and so do flushes on a full disk. Beyond
- * {@link Settings#MAX_DENSE_COPY_HOLD}, the indexers' {@code CatalogBackupHold} alone selects the held segments. See {@code
+ * {@link Settings#MAX_DENSE_COPY_HOLD}, the indexers' {@code CheckpointHold} alone selects the held segments. See {@code
  * journal/slow-store-copy.md}.
  */
 public record StoreCopyHold(HistoryRetention retention, Settings settings, long latestTs) {

@@ -13,7 +13,7 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.ConfirmDeletion;
 import io.tidemark.api.proto.Garbage;
-import io.tidemark.indexer.checkpoint.CatalogBackupWriter;
+import io.tidemark.indexer.checkpoint.CheckpointWriter;
 import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.indexer.task.StepLoop;
 import io.tidemark.integrity.VerifiedStore;
@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes objects that the controller has released, and orphans of aborted attempts. To avoid duplicate work, the
- * indexer of partition 0 does so, and the others only while its catalog backups do not reach the store. Concurrent
+ * indexer of partition 0 does so, and the others only while its checkpoints do not reach the store. Concurrent
  * collectors are harmless: an unused object never becomes used again.
  */
 public final class GarbageCollector {
@@ -50,11 +50,11 @@ public final class GarbageCollector {
     private final ControllerClient controller;
     private final ObjectStore store;
     private final VerifiedStore verifiedStore;
-    private final CatalogBackupWriter backupWriter;
+    private final CheckpointWriter checkpointWriter;
     private final StoreInventory inventory;
     private final StepLoop loop;
     /** Separate from the deletions and scans, which can hang while flushes continue. */
-    private final StepLoop backupLoop;
+    private final StepLoop checkpointLoop;
 
     private final Set<String> discardedKeys = ConcurrentHashMap.newKeySet();
     private final GarbageCollectionSteps steps = new GarbageCollectionSteps();
@@ -75,7 +75,7 @@ public final class GarbageCollector {
         this.controller = controller;
         this.store = store;
         this.verifiedStore = new VerifiedStore(store, controller);
-        this.backupWriter = new CatalogBackupWriter(
+        this.checkpointWriter = new CheckpointWriter(
                 controller.getView(),
                 store,
                 config.dataDirectory(),
@@ -90,12 +90,12 @@ public final class GarbageCollector {
         this.inventory = inventory;
         Duration interval = Comparators.min(config.settings().flushInterval(), MAX_INTERVAL);
         this.loop = new StepLoop("indexer-gc", interval, this::collectGarbage);
-        this.backupLoop = new StepLoop("indexer-catalog", interval, this::updateBackup);
+        this.checkpointLoop = new StepLoop("indexer-checkpoint", interval, this::updateCheckpoint);
     }
 
     public void start() {
         controller.addReportContributor(steps::fillReport);
-        backupLoop.start();
+        checkpointLoop.start();
         loop.start();
     }
 
@@ -117,9 +117,9 @@ public final class GarbageCollector {
             requestedScans.add(scan);
             uploadScans.add(scan);
         });
-        // The newest backup holds the objects that an erasure has just replaced.
-        backupLoop.execute(() -> {
-            updateBackup();
+        // The newest checkpoint holds the objects that an erasure has just replaced.
+        checkpointLoop.execute(() -> {
+            updateCheckpoint();
             loop.requestStep();
         });
         return scan.completion();
@@ -133,7 +133,7 @@ public final class GarbageCollector {
             nextOrphanScanNanos = System.nanoTime() + ORPHAN_SCAN_INTERVAL_NANOS;
         }
         boolean areDiscardedDeleted = steps.runStep("discarded_objects", true, this::deleteDiscardedObjects);
-        steps.runStep("expired_catalog_backups", isResponsible, backupWriter::deleteExpiredBackups);
+        steps.runStep("expired_checkpoints", isResponsible, checkpointWriter::deleteExpiredCheckpoints);
         steps.runStep("released_objects", isResponsible, this::deleteReleasedObjects);
         boolean areOrphansDeleted = steps.runStep("orphan_objects", isScanDue, this::deleteOrphans);
         steps.runStep("unfinished_uploads", isScanDue, this::abortOrphanUploads);
@@ -143,9 +143,9 @@ public final class GarbageCollector {
         }
     }
 
-    private void updateBackup() {
+    private void updateCheckpoint() {
         boolean needsTakeover = !hasFirstPartition() && needsTakeover();
-        steps.runStep("catalog_backup", hasFirstPartition() || needsTakeover, backupWriter::updateBackup);
+        steps.runStep("checkpoint", hasFirstPartition() || needsTakeover, checkpointWriter::updateCheckpoint);
         hasTakenOver = needsTakeover;
     }
 
@@ -156,9 +156,9 @@ public final class GarbageCollector {
 
     private boolean needsTakeover() {
         try {
-            return backupWriter.needsTakeover();
+            return checkpointWriter.needsTakeover();
         } catch (IOException e) {
-            LOG.debug("Cannot list the catalog backups", e);
+            LOG.debug("Cannot list the checkpoints", e);
             return false;
         }
     }
@@ -170,7 +170,7 @@ public final class GarbageCollector {
     private void deleteReleasedObjects() throws IOException {
         inventory.ensureChecked();
         deleteObjects(
-                backupWriter.selectDeletableKeys(
+                checkpointWriter.selectDeletableKeys(
                         awaitResult(controller.getGarbage(false)).getObjectKeysList()),
                 keys -> verifiedStore.submitFinding(Command.newBuilder()
                         .setConfirmDeletion(ConfirmDeletion.newBuilder().addAllObjectKeys(keys))));
@@ -188,7 +188,7 @@ public final class GarbageCollector {
                 .flatMap(sources -> ObjectKeys.listKeys(sources).stream())
                 .collect(Collectors.toSet());
         hasRepairSources = storedKeys.stream().anyMatch(repairSourceKeys::contains);
-        hasRepairSources |= storedKeys.removeAll(backupWriter.listRepairSourceKeys());
+        hasRepairSources |= storedKeys.removeAll(checkpointWriter.listRepairSourceKeys());
         deleteObjects(
                 selectOrphans(storedKeys, garbage, key -> isTaskFinished(requestedScans, key)),
                 keys -> LOG.info("Deleted {} orphan objects", keys.size()));
@@ -253,7 +253,7 @@ public final class GarbageCollector {
     }
 
     public void close() {
-        backupLoop.close();
+        checkpointLoop.close();
         loop.close();
     }
 }

@@ -4,12 +4,12 @@ import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.proto.AcceptedLoss;
-import io.tidemark.api.proto.CatalogBackup;
+import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergeFilter;
 import io.tidemark.index.segment.MergePolicy;
-import io.tidemark.indexer.checkpoint.CatalogBackups;
+import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.indexer.repair.RebuildPlanner.Step;
 import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.storage.ObjectStore;
@@ -20,13 +20,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the rebuild of history segments whose merges release 0.4.0 did not record. The segments of a catalog backup and the
+ * Plans the rebuild of history segments whose merges release 0.4.0 did not record. The segments of a checkpoint and the
  * log after it have every ended row, so the damaged segments had those that no other segment has.
  */
 public final class HistoryRebuild {
     private HistoryRebuild() {}
 
-    /** Returns null unless the store has all segments of a backup that the log continues. */
+    /** Returns null unless the store has all segments of a checkpoint that the log continues. */
     static @Nullable List<Step> planSteps(
             ObjectStore store, RepairWorkspace workspace, PartitionManifest manifest, ClusterView view)
             throws IOException {
@@ -36,12 +36,12 @@ public final class HistoryRebuild {
                 .toList();
         long lastEndTs =
                 damaged.stream().mapToLong(SegmentInfo::getExpiresTs).max().orElseThrow();
-        for (String key : CatalogBackups.listKeys(store).reversed()) {
-            CatalogBackup backup = CatalogBackups.readBackup(store, key);
-            if (backup == null || backup.getManifestsCount() != view.getPartitionCount()) {
+        for (String key : Checkpoints.listKeys(store).reversed()) {
+            Checkpoint checkpoint = Checkpoints.readCheckpoint(store, key);
+            if (checkpoint == null || checkpoint.getManifestsCount() != view.getPartitionCount()) {
                 continue;
             }
-            PartitionManifest earlier = backup.getManifests(manifest.getPartition());
+            PartitionManifest earlier = checkpoint.getManifests(manifest.getPartition());
             List<SegmentInfo> segments = earlier.getSegmentsList().stream()
                     .filter(segment -> !MergePolicy.isExpired(segment, view.getGcHorizonTs()))
                     .toList();
@@ -85,9 +85,9 @@ public final class HistoryRebuild {
                                 loss, collection.getId(), segment.info().getExpiresTs())));
     }
 
-    private static List<Step> createSteps(List<SegmentInfo> segments, long backupFlushedTs, long throughTs) {
+    private static List<Step> createSteps(List<SegmentInfo> segments, long checkpointFlushedTs, long throughTs) {
         List<SegmentInfo> ordinary = new ArrayList<>(MergePolicy.listOrdinarySegments(segments));
-        ordinary.add(RebuildPlanner.createLogRange(backupFlushedTs, throughTs));
+        ordinary.add(RebuildPlanner.createLogRange(checkpointFlushedTs, throughTs));
         List<Step> steps = new ArrayList<>(List.of(createStep(ordinary, throughTs)));
         segments.stream()
                 .filter(segment -> segment.getExpiresTs() != 0)

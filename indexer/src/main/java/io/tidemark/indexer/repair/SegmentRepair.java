@@ -110,7 +110,7 @@ final class SegmentRepair {
         }
         replacement = trySource(this::rebuildFromAncestors);
         if (replacement == null && target.isHistory()) {
-            replacement = trySource(this::rebuildFromCatalogBackup);
+            replacement = trySource(this::rebuildFromCheckpoint);
         }
         // A history segment never waits, so that no two segments wait for each other.
         if (replacement != null || isCached() || (isBlocked && !target.isHistory())) {
@@ -268,7 +268,7 @@ final class SegmentRepair {
     }
 
     /** Replaces all damaged history segments, because it is unknown which of them had a row. */
-    private @Nullable Replacement rebuildFromCatalogBackup() throws IOException {
+    private @Nullable Replacement rebuildFromCheckpoint() throws IOException {
         List<DamagedSegment> damaged = DamagedSegment.listSegments(manifest);
         // The rows of a damaged ordinary segment would count as missing history.
         if (!damaged.stream().allMatch(DamagedSegment::isHistory)) {
@@ -282,8 +282,7 @@ final class SegmentRepair {
         List<SegmentInfo> removed = damaged.stream().map(DamagedSegment::info).toList();
         // The replay reads only the backup's segments, and the steps omit the rows that later losses may have changed.
         List<SegmentInfo> added = createLineageRebuild(removed, 0, _ -> {}).writeHistorySegment(steps, List.of());
-        return new Replacement(
-                "the segments of a catalog backup and the log", removed, workspace.uploadSegments(added));
+        return new Replacement("the segments of a checkpoint and the log", removed, workspace.uploadSegments(added));
     }
 
     private LineageRebuild createLineageRebuild(

@@ -7,8 +7,8 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.indexer.Indexer;
-import io.tidemark.indexer.checkpoint.CatalogBackupWriter;
-import io.tidemark.indexer.checkpoint.CatalogBackups;
+import io.tidemark.indexer.checkpoint.CheckpointWriter;
+import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.NodeConfig;
@@ -68,7 +68,7 @@ class GarbageCollectorTest {
     }
 
     @Test
-    void catalogBackupsFollowTheFlushesWhileDeletionsHang() throws Exception {
+    void checkpointsFollowTheFlushesWhileDeletionsHang() throws Exception {
         cluster = new FakeCluster(directory, 1);
         Files.createFile(directory.resolve("store").resolve(LOCKED_ORPHAN));
         CompletableFuture<Void> deletionPermit = new CompletableFuture<>();
@@ -80,8 +80,9 @@ class GarbageCollectorTest {
             AWAIT.until(() -> deletionPermit.getNumberOfDependents() > 0);
             long commitTs = cluster.writeRecords(1);
             AWAIT.until(
-                    () -> CatalogBackups.readNewest(cluster.store, _ -> {}),
-                    backup -> backup != null && backup.getManifests(0).getFlushedTs() >= commitTs);
+                    () -> Checkpoints.readNewest(cluster.store, _ -> {}),
+                    checkpoint ->
+                            checkpoint != null && checkpoint.getManifests(0).getFlushedTs() >= commitTs);
         }
     }
 
@@ -124,19 +125,19 @@ class GarbageCollectorTest {
     }
 
     @Test
-    void anotherIndexerTakesOverWhileNoCatalogBackupArrives() throws Exception {
+    void anotherIndexerTakesOverWhileNoCheckpointArrives() throws Exception {
         cluster = new FakeCluster(directory, 1);
         cluster.controller.assignPartitions(Role.INDEXER, "disconnected", cluster.listPartitions());
         Path orphan = Files.createFile(directory.resolve("store/a0-p0-2.rows"));
         NodeConfig config = cluster.createConfig("indexer", Role.INDEXER);
         ClusterView view = cluster.controller.getView();
-        CatalogBackupWriter firstWriter = new CatalogBackupWriter(view, cluster.store, directory, Duration.ZERO);
-        firstWriter.updateBackup();
-        assertThat(new CatalogBackupWriter(view, cluster.store, directory, Duration.ZERO).needsTakeover())
+        CheckpointWriter firstWriter = new CheckpointWriter(view, cluster.store, directory, Duration.ZERO);
+        firstWriter.updateCheckpoint();
+        assertThat(new CheckpointWriter(view, cluster.store, directory, Duration.ZERO).needsTakeover())
                 .isFalse();
 
         cluster.controller.commitCut(60_000_000, true);
-        String expectedKey = CatalogBackups.formatKey(view.getLatestCut().getTs());
+        String expectedKey = Checkpoints.formatKey(view.getLatestCut().getTs());
         StoreInventory inventory = new StoreInventory(
                 config, cluster.controller, cluster.store, new VerifiedStore(cluster.store, cluster.controller));
         GarbageCollector collector = new GarbageCollector(config, cluster.controller, cluster.store, inventory);
@@ -146,7 +147,7 @@ class GarbageCollectorTest {
         } finally {
             collector.close();
         }
-        assertThat(CatalogBackups.listKeys(cluster.store)).endsWith(expectedKey);
+        assertThat(Checkpoints.listKeys(cluster.store)).endsWith(expectedKey);
     }
 
     private Map<String, String> getFailures() {

@@ -12,7 +12,7 @@ import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.ObservedHistory;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.TimestampRange;
-import io.tidemark.indexer.checkpoint.CatalogBackups;
+import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.ObjectStore;
@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node from starting while its disk or the object store proves that the controllers have lost writes. Its
- * heartbeats then make all brokers refuse. The operator gives those writes up by deleting the catalog backups.
+ * heartbeats then make all brokers refuse. The operator gives those writes up by deleting the checkpoints.
  */
 public final class RollbackGuard implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackGuard.class);
@@ -87,7 +87,7 @@ public final class RollbackGuard implements AutoCloseable {
         recorder.repeatTask(this::recordLastWrite, RECORD_INTERVAL_MICROS);
     }
 
-    /** An indexer calls this before it writes a catalog backup, which would hide that the operator has deleted them. */
+    /** An indexer calls this before it writes a checkpoint, which would hide that the operator has deleted them. */
     public void awaitStoreCheck() throws InterruptedException {
         storeChecker.join();
     }
@@ -199,7 +199,7 @@ public final class RollbackGuard implements AutoCloseable {
             if (isOwnStore(store)) {
                 isStoreAhead = comparison.isAhead(store);
                 if (config.roles().contains(Role.INDEXER)
-                        && CatalogBackups.listKeys(store).isEmpty()) {
+                        && Checkpoints.listKeys(store).isEmpty()) {
                     long unixTimeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
                     confirmRestore(Math.max(unixTimeMicros, file.readPosition().getRestoreVersion() + 1));
                 }

@@ -10,13 +10,13 @@ import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.cluster.ManifestOrder;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.cluster.SegmentObject;
-import io.tidemark.api.proto.CatalogBackup;
+import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.SegmentFiles;
-import io.tidemark.indexer.checkpoint.CatalogBackups;
+import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.integrity.ControllerCalls;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.ObjectStore;
@@ -54,7 +54,7 @@ final class StoreComparison {
 
     /** To controllers on old copies of their disks, every later segment is an orphan, and merges have deleted the earlier ones. */
     boolean isAhead(ObjectStore store) throws IOException, ExecutionException, InterruptedException {
-        CatalogBackup backup = CatalogBackups.readNewest(store, _ -> {});
+        Checkpoint backup = Checkpoints.readNewest(store, _ -> {});
         if (backup == null) {
             return false;
         }

@@ -267,7 +267,7 @@ public final class StoreOwnership {
      */
     private void checkOtherLocation(ObjectStore store, ObjectStoreBinding binding) throws IOException {
         StoreMarker replacementMarker = createReplacementMarker(binding);
-        // A copy would have a catalog backup beside the marker.
+        // A copy would have a checkpoint beside the marker.
         if (replacementMarker.existsIn(store)
                 || (isMarked(store, binding)
                         && store.listKeys("").size()

@@ -70,7 +70,7 @@ class RollbackGuardTest {
     }
 
     @Test
-    void aRestartedNodeReportsALostWriteUntilTheOperatorDeletesTheCatalogBackups() throws Exception {
+    void aRestartedNodeReportsALostWriteUntilTheOperatorDeletesTheCheckpoints() throws Exception {
         Path catalog = Files.createFile(directory.resolve("store/catalog-0000000000000001"));
         recordWrite(Role.KEYWORD_READER);
         recordWrite(Role.INDEXER);

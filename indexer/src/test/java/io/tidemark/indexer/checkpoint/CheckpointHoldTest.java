@@ -13,24 +13,25 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class CatalogBackupHoldTest {
+class CheckpointHoldTest {
     private static String formatKey(int minute) {
-        return CatalogBackups.formatKey(TimeUnit.MINUTES.toMicros(minute));
+        return Checkpoints.formatKey(TimeUnit.MINUTES.toMicros(minute));
     }
 
     @Test
-    void keepsTheBackupsThatFollowTheRestoreOfAnOldCopy(@TempDir Path directory) throws IOException {
-        var hold = new CatalogBackupHold(
+    void keepsTheCheckpointsThatFollowTheRestoreOfAnOldCopy(@TempDir Path directory) throws IOException {
+        var hold = new CheckpointHold(
                 new FakeCluster(directory, new StateMachineController(1)).store, Duration.ofHours(2));
         List<String> keys = new ArrayList<>(List.of(formatKey(1)));
         for (int minute = 303; minute < 400; minute++) {
             keys.add(formatKey(minute));
-            keys.retainAll(hold.selectBackupKeys(keys, TimeUnit.MINUTES.toMicros(minute)));
+            keys.retainAll(hold.selectCheckpointKeys(keys, TimeUnit.MINUTES.toMicros(minute)));
         }
 
         assertThat(keys)
                 .contains(formatKey(303), formatKey(314), formatKey(315))
                 .doesNotContain(formatKey(316));
-        assertThat(hold.selectBackupKeys(keys, TimeUnit.MINUTES.toMicros(420))).doesNotContain(formatKey(314));
+        assertThat(hold.selectCheckpointKeys(keys, TimeUnit.MINUTES.toMicros(420)))
+                .doesNotContain(formatKey(314));
     }
 }

@@ -2,7 +2,7 @@ package io.tidemark.indexer.checkpoint;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
-import io.tidemark.api.proto.CatalogBackup;
+import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.node.Settings;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
@@ -18,34 +18,34 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps the catalog backup that was the newest at the start of each minute, and its segments, for {@link
+ * Keeps the checkpoint that was the newest at the start of each minute, and its segments, for {@link
  * Settings#computeStoreCopyHold}. A copy of the store that begins within that minute then has all that {@code tidemark
- * recover} needs. Beyond {@link Settings#MAX_DENSE_COPY_HOLD}, it keeps one backup of each {@link
+ * recover} needs. Beyond {@link Settings#MAX_DENSE_COPY_HOLD}, it keeps one checkpoint of each {@link
  * Settings#SPARSE_COPY_HOLD_INTERVAL}, from whose segments the log completes a longer copy.
  *
  * <p>The choice depends only on the keys, so all indexers agree on it. Not thread-safe.
  */
-final class CatalogBackupHold {
+final class CheckpointHold {
     private static final long INTERVAL_MICROS = TimeUnit.MICROSECONDS.convert(Settings.STORE_COPY_MARGIN);
     private static final long MAX_DENSE_MICROS = TimeUnit.MICROSECONDS.convert(Settings.MAX_DENSE_COPY_HOLD);
     private static final long SPARSE_INTERVAL_MICROS =
             TimeUnit.MICROSECONDS.convert(Settings.SPARSE_COPY_HOLD_INTERVAL);
 
-    /** Most segments are in many backups. */
+    /** Most segments are in many checkpoints. */
     private final Interner<String> segmentKeyInterner = Interners.newWeakInterner();
 
     private final ObjectStore store;
     private final long durationMicros;
-    private final Map<String, List<String>> segmentKeysByBackupKey = new HashMap<>();
+    private final Map<String, List<String>> segmentKeysByCheckpointKey = new HashMap<>();
 
-    CatalogBackupHold(ObjectStore store, Duration duration) {
+    CheckpointHold(ObjectStore store, Duration duration) {
         this.store = store;
         this.durationMicros = TimeUnit.MICROSECONDS.convert(duration);
     }
 
-    /** Returns those of {@code backupKeys} that are held at {@code ts}. The oldest stands in for the minutes before it. */
-    Set<String> selectBackupKeys(List<String> backupKeys, long ts) {
-        NavigableSet<String> keys = new TreeSet<>(backupKeys);
+    /** Returns those of {@code checkpointKeys} that are held at {@code ts}. The oldest stands in for the minutes before it. */
+    Set<String> selectCheckpointKeys(List<String> checkpointKeys, long ts) {
+        NavigableSet<String> keys = new TreeSet<>(checkpointKeys);
         Set<String> heldKeys = new HashSet<>();
         addIntervalKeys(keys, ts, INTERVAL_MICROS, Math.min(durationMicros, MAX_DENSE_MICROS), heldKeys);
         if (durationMicros > MAX_DENSE_MICROS) {
@@ -59,11 +59,11 @@ final class CatalogBackupHold {
         for (long startTs = ts - ts % intervalMicros;
                 startTs > ts - holdMicros && !keys.isEmpty();
                 startTs -= intervalMicros) {
-            String key = Objects.requireNonNullElse(keys.floor(CatalogBackups.formatKey(startTs)), keys.first());
+            String key = Objects.requireNonNullElse(keys.floor(Checkpoints.formatKey(startTs)), keys.first());
             heldKeys.add(key);
             if (intervalMicros > INTERVAL_MICROS
-                    && key.compareTo(CatalogBackups.formatKey(Math.max(0, startTs - INTERVAL_MICROS))) < 0) {
-                // The log may not reach back to such an old backup, as after a restore, so each minute is held.
+                    && key.compareTo(Checkpoints.formatKey(Math.max(0, startTs - INTERVAL_MICROS))) < 0) {
+                // The log may not reach back to such an old checkpoint, as after a restore, so each minute is held.
                 long endTs = Math.min(ts, startTs + intervalMicros - 1);
                 addIntervalKeys(keys, endTs, INTERVAL_MICROS, endTs - startTs, heldKeys);
             }
@@ -75,18 +75,18 @@ final class CatalogBackupHold {
 
     /** Returns the object keys of the segments that are held at {@code ts}. */
     List<String> listSegmentKeys(long ts) throws IOException {
-        Set<String> heldKeys = selectBackupKeys(CatalogBackups.listKeys(store), ts);
-        segmentKeysByBackupKey.keySet().retainAll(heldKeys);
+        Set<String> heldKeys = selectCheckpointKeys(Checkpoints.listKeys(store), ts);
+        segmentKeysByCheckpointKey.keySet().retainAll(heldKeys);
         for (String key : heldKeys) {
-            if (!segmentKeysByBackupKey.containsKey(key)) {
-                CatalogBackup backup = CatalogBackups.readBackup(store, key);
-                List<String> segmentKeys = backup == null ? List.of() : CatalogBackups.listSegmentKeys(backup);
-                segmentKeysByBackupKey.put(
+            if (!segmentKeysByCheckpointKey.containsKey(key)) {
+                Checkpoint checkpoint = Checkpoints.readCheckpoint(store, key);
+                List<String> segmentKeys = checkpoint == null ? List.of() : Checkpoints.listSegmentKeys(checkpoint);
+                segmentKeysByCheckpointKey.put(
                         key,
                         segmentKeys.stream().map(segmentKeyInterner::intern).toList());
             }
         }
-        return segmentKeysByBackupKey.values().stream()
+        return segmentKeysByCheckpointKey.values().stream()
                 .flatMap(List::stream)
                 .distinct()
                 .toList();

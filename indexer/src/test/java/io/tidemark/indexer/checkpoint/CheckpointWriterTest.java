@@ -3,17 +3,22 @@ package io.tidemark.indexer.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.BeginAttempt;
-import io.tidemark.api.proto.CatalogBackup;
+import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.EditManifests;
+import io.tidemark.api.proto.Epoch;
+import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.node.Settings;
-import io.tidemark.testsupport.ExpectedFailure;
+import io.tidemark.testsupport.FakeController;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,38 +26,78 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-class CatalogBackupWriterTest {
+class CheckpointWriterTest {
     @TempDir
     Path directory;
 
     private Settings settings = Settings.parseOverrides(Map.of());
     private FakeCluster cluster;
-    private CatalogBackupWriter writer;
+    private CheckpointWriter writer;
 
     @BeforeEach
-    void writeFirstBackup() throws IOException {
+    void writeFirstCheckpoint() throws IOException {
         cluster = new FakeCluster(directory, 2);
         writer = createWriter();
         flushPartition(0, "first");
-        writer.updateBackup();
+        writer.updateCheckpoint();
     }
 
     @Test
-    void theBackupOfAnIdleClusterFollowsEachFlush() throws IOException {
+    void theCheckpointOfAnIdleClusterFollowsEachFlush() throws IOException {
         for (int round = 0; round < 3; round++) {
             flushPartition(1);
-            writer.updateBackup();
-            assertThat(readBackup().getManifests(1)).isEqualTo(cluster.controller.getManifest(1));
+            writer.updateCheckpoint();
+            assertThat(readCheckpoint().getManifests(1)).isEqualTo(cluster.controller.getManifest(1));
         }
     }
 
     @Test
-    void writesNoBackupWhileNoManifestChanges() throws IOException {
-        cluster.controller.gcHorizonTs = cluster.writeRecords(1);
-        writer.updateBackup();
+    void aCheckpointIsOnlyInTheHistoryOfItsCluster() throws IOException {
+        ClusterView view = createView("key", 1);
+        new CheckpointWriter(view, cluster.store, directory, Duration.ZERO).updateCheckpoint();
+        Checkpoint checkpoint = readCheckpoint();
 
-        assertThat(CatalogBackups.listKeys(cluster.store)).hasSize(1);
+        assertThat(Checkpoints.isInHistory(checkpoint, view)).isTrue();
+        assertThat(Checkpoints.isInHistory(checkpoint, createView("other key", 1)))
+                .isFalse();
+        assertThat(Checkpoints.isInHistory(checkpoint, createView("key", 2))).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, false", "0, false"})
+    void theEpochIdentifiesACheckpointWithoutAClusterId(long epochId, boolean isInHistory) {
+        Checkpoint.Builder checkpoint = Checkpoint.newBuilder();
+        checkpoint.getLastWriteBuilder().setTs(5).setEpochId(epochId);
+
+        assertThat(Checkpoints.isInHistory(checkpoint.build(), createView("key", 1)))
+                .isEqualTo(isInHistory);
+    }
+
+    private ClusterView createView(String cursorKey, long epochId) {
+        return new FakeController(2, cluster.log.getLatestTs() + 1) {
+            @Override
+            public ByteString getCursorKey() {
+                return ByteString.copyFromUtf8(cursorKey);
+            }
+
+            @Override
+            public EpochHistory getEpochHistory() {
+                return EpochHistory.newBuilder()
+                        .addEpochs(Epoch.newBuilder().setId(epochId))
+                        .build();
+            }
+        };
+    }
+
+    @Test
+    void writesNoCheckpointWhileNoManifestChanges() throws IOException {
+        cluster.controller.gcHorizonTs = cluster.writeRecords(1);
+        writer.updateCheckpoint();
+
+        assertThat(Checkpoints.listKeys(cluster.store)).hasSize(1);
     }
 
     @Test
@@ -60,37 +105,37 @@ class CatalogBackupWriterTest {
         flushPartition(0);
         flushPartition(1, "second");
         cluster.controller.gcHorizonTs = cluster.writeRecords(1);
-        createWriter().updateBackup();
+        createWriter().updateCheckpoint();
 
-        assertThat(readBackup().getOldestSnapshotTimestampsList())
+        assertThat(readCheckpoint().getOldestSnapshotTimestampsList())
                 .containsExactly(0L, cluster.controller.getManifest(1).getFlushedTs());
     }
 
     @Test
-    void theStoredBackupKeepsItsObjectsWhileItCannotBeReplaced() throws IOException {
+    void theStoredCheckpointKeepsItsObjectsWhileItCannotBeReplaced() throws IOException {
         flushPartition(0, "second");
         Files.delete(directory.resolve("scratch"));
         Files.createFile(directory.resolve("scratch"));
 
-        assertThatThrownBy(writer::updateBackup).isInstanceOf(IOException.class);
+        assertThatThrownBy(writer::updateCheckpoint).isInstanceOf(IOException.class);
         assertThat(writer.selectDeletableKeys(List.of("first.rows", "second.rows", "other.rows")))
                 .containsExactly("other.rows");
     }
 
     @Test
-    void anOlderBackupStandsInForADamagedOne() throws IOException {
+    void anOlderCheckpointStandsInForADamagedOne() throws IOException {
         flushPartition(0, "second");
-        writer.updateBackup();
+        writer.updateCheckpoint();
         List<String> damagedKeys = new ArrayList<>();
-        assertThat(CatalogBackups.readNewest(cluster.store, damagedKeys::add)
+        assertThat(Checkpoints.readNewest(cluster.store, damagedKeys::add)
                         .getManifests(0)
                         .getSegmentsCount())
                 .isEqualTo(2);
 
-        String newestKey = CatalogBackups.listKeys(cluster.store).getLast();
+        String newestKey = Checkpoints.listKeys(cluster.store).getLast();
         FakeCluster.corruptFile(directory.resolve("store").resolve(newestKey));
 
-        assertThat(CatalogBackups.readNewest(cluster.store, damagedKeys::add)
+        assertThat(Checkpoints.readNewest(cluster.store, damagedKeys::add)
                         .getManifests(0)
                         .getSegmentsCount())
                 .isEqualTo(1);
@@ -99,12 +144,12 @@ class CatalogBackupWriterTest {
 
     /** A copy begins at each step, and ends after {@code log_retention} less two minutes. */
     @Test
-    void eachSlowCopyHasABackupWithItsSegments() throws IOException {
+    void eachSlowCopyHasACheckpointWithItsSegments() throws IOException {
         int copyStepCount = 24;
         List<List<String>> listings = new ArrayList<>();
         List<String> releasedKeys = new ArrayList<>();
         for (int step = 0; step < copyStepCount + 10; step++) {
-            listings.add(CatalogBackups.listKeys(cluster.store));
+            listings.add(Checkpoints.listKeys(cluster.store));
             cluster.controller.commitCut(TimeUnit.MINUTES.toMicros(8) / copyStepCount, true);
             String replacedName =
                     cluster.controller.getManifest(0).getSegments(0).getName();
@@ -113,20 +158,20 @@ class CatalogBackupWriterTest {
             if (step % 7 == 0) {
                 writer = createWriter();
             }
-            writer.updateBackup();
-            writer.deleteExpiredBackups();
+            writer.updateCheckpoint();
+            writer.deleteExpiredCheckpoints();
             if (listings.size() >= copyStepCount) {
                 List<String> copiedKeys = new ArrayList<>(listings.get(listings.size() - copyStepCount));
-                copiedKeys.retainAll(CatalogBackups.listKeys(cluster.store));
-                assertThat(copiedKeys).as("the copied catalog backups").isNotEmpty();
-                assertThat(writer.selectDeletableKeys(CatalogBackups.listSegmentKeys(
-                                CatalogBackups.readBackup(cluster.store, copiedKeys.getLast()))))
+                copiedKeys.retainAll(Checkpoints.listKeys(cluster.store));
+                assertThat(copiedKeys).as("the copied checkpoints").isNotEmpty();
+                assertThat(writer.selectDeletableKeys(Checkpoints.listSegmentKeys(
+                                Checkpoints.readCheckpoint(cluster.store, copiedKeys.getLast()))))
                         .isEmpty();
             }
         }
 
-        assertThat(CatalogBackups.listKeys(cluster.store)).doesNotContainAnyElementsOf(listings.getFirst());
-        // The hold lasts for 9 minutes, or 27 steps, and covers one backup of each minute.
+        assertThat(Checkpoints.listKeys(cluster.store)).doesNotContainAnyElementsOf(listings.getFirst());
+        // The hold lasts for 9 minutes, or 27 steps, and covers one checkpoint of each minute.
         List<String> deletableKeys = writer.selectDeletableKeys(releasedKeys);
         assertThat(deletableKeys).containsAll(releasedKeys.subList(0, releasedKeys.size() - 27));
         assertThat(deletableKeys).hasSizeGreaterThanOrEqualTo(releasedKeys.size() - 9);
@@ -137,12 +182,6 @@ class CatalogBackupWriterTest {
         checkLongestCopies(Map.of("log_retention", "2h"));
     }
 
-    @Test
-    @ExpectedFailure(bug = "operator/store_copy_outlasts_erasure_delay", message = "the copied catalog backups")
-    void keepsTheInputsOfAMergeForACopyThatOutlastsAnErasure() throws IOException {
-        checkLongestCopies(Map.of("log_retention", "2h", "snapshot_retention", "1h", "max_erasure_delay", "150m"));
-    }
-
     /** Each minute, a merge replaces the only segment, and a copy begins that takes {@code log_retention} less two minutes. */
     private void checkLongestCopies(Map<String, String> overrides) throws IOException {
         settings = Settings.parseOverrides(overrides);
@@ -150,7 +189,7 @@ class CatalogBackupWriterTest {
         List<List<String>> listings = new ArrayList<>();
         List<String> releasedKeys = new ArrayList<>();
         for (int minute = 0; minute < copyMinuteCount + 35; minute++) {
-            listings.add(CatalogBackups.listKeys(cluster.store));
+            listings.add(Checkpoints.listKeys(cluster.store));
             cluster.controller.commitCut(TimeUnit.MINUTES.toMicros(1), true);
             String replacedName =
                     cluster.controller.getManifest(0).getSegments(0).getName();
@@ -159,8 +198,8 @@ class CatalogBackupWriterTest {
             if (minute % 50 == 0) {
                 writer = createWriter();
             }
-            writer.updateBackup();
-            writer.deleteExpiredBackups();
+            writer.updateCheckpoint();
+            writer.deleteExpiredCheckpoints();
             if (listings.size() >= copyMinuteCount) {
                 assertCopyIsRestorable(listings.get(listings.size() - copyMinuteCount));
             }
@@ -175,24 +214,24 @@ class CatalogBackupWriterTest {
 
     private void assertCopyIsRestorable(List<String> listedKeys) throws IOException {
         List<String> copiedKeys = new ArrayList<>(listedKeys);
-        copiedKeys.retainAll(CatalogBackups.listKeys(cluster.store));
-        assertThat(copiedKeys).as("the copied catalog backups").isNotEmpty();
-        CatalogBackup backup = CatalogBackups.readBackup(cluster.store, copiedKeys.getLast());
-        assertThat(writer.selectDeletableKeys(CatalogBackups.listSegmentKeys(backup)))
+        copiedKeys.retainAll(Checkpoints.listKeys(cluster.store));
+        assertThat(copiedKeys).as("the copied checkpoints").isNotEmpty();
+        Checkpoint checkpoint = Checkpoints.readCheckpoint(cluster.store, copiedKeys.getLast());
+        assertThat(writer.selectDeletableKeys(Checkpoints.listSegmentKeys(checkpoint)))
                 .isEmpty();
         assertThat(cluster.controller.getLatestCut().getTs()
-                        - backup.getManifests(0).getFlushedTs())
+                        - checkpoint.getManifests(0).getFlushedTs())
                 .as("the age of the oldest record that the restore needs from the log")
                 .isLessThan(TimeUnit.MICROSECONDS.convert(settings.computeEffectiveLogRetention()));
     }
 
-    private CatalogBackupWriter createWriter() {
-        return new CatalogBackupWriter(
+    private CheckpointWriter createWriter() {
+        return new CheckpointWriter(
                 cluster.controller, cluster.store, directory.resolve("scratch"), settings.computeStoreCopyHold());
     }
 
-    private CatalogBackup readBackup() throws IOException {
-        return CatalogBackups.readNewest(cluster.store, _ -> {});
+    private Checkpoint readCheckpoint() throws IOException {
+        return Checkpoints.readNewest(cluster.store, _ -> {});
     }
 
     private void flushPartition(int partition, String... segmentNames) {

@@ -1,0 +1,198 @@
+package io.tidemark.indexer.checkpoint;
+
+import com.google.common.collect.Iterables;
+import io.tidemark.api.cluster.ClusterId;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.Epochs;
+import io.tidemark.api.proto.Checkpoint;
+import io.tidemark.api.proto.HistoryPosition;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the collections and manifests to the object store, for {@code tidemark recover}. Each checkpoint has a new key, so a
+ * replaced indexer cannot overwrite a later one. One thread calls {@link #needsTakeover} and {@link #updateCheckpoint}, which
+ * delete nothing, and another may call the remaining methods.
+ */
+public final class CheckpointWriter {
+    /** Replaces a checkpoint that was lost from the store of an idle cluster. */
+    private static final long REWRITE_INTERVAL_MICROS = TimeUnit.MINUTES.toMicros(5);
+    /** An older checkpoint stands in for a damaged one, for as long as replaced segments exist. */
+    private static final long RETENTION_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    private static final long TAKEOVER_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(30);
+
+    private final ClusterView view;
+    private final ObjectStore store;
+    private final Path scratchDirectory;
+    private final CheckpointHold hold;
+    private final long createdTs;
+    /** The timestamp before which checkpoints have expired, or 0 if those are deleted. */
+    private final AtomicLong expiredBeforeTs = new AtomicLong();
+    /** The latest copy of the view, which may be in an upload. Guarded by this. */
+    private Checkpoint captured = Checkpoint.getDefaultInstance();
+
+    private volatile @Nullable Checkpoint written;
+    private long writtenTs;
+
+    public CheckpointWriter(ClusterView view, ObjectStore store, Path scratchDirectory, Duration storeCopyHold) {
+        this.view = view;
+        this.store = store;
+        this.scratchDirectory = scratchDirectory;
+        this.hold = new CheckpointHold(store, storeCopyHold);
+        this.createdTs = view.getLatestCut().getTs();
+    }
+
+    /** Returns those of {@code releasedKeys} that neither the newest checkpoint nor a held one needs. It writes nothing, so a full store is still collected. */
+    public List<String> selectDeletableKeys(List<String> releasedKeys) throws IOException {
+        if (releasedKeys.isEmpty()) {
+            return releasedKeys;
+        }
+        // In this order, a checkpoint that is uploaded and superseded meanwhile is not missed.
+        Set<String> neededKeys = new HashSet<>(Checkpoints.listSegmentKeys(getCapturedView()));
+        Checkpoint newest = readNewestCheckpoint();
+        neededKeys.addAll(hold.listSegmentKeys(view.getLatestCut().getTs()));
+        neededKeys.addAll(listRepairSourceKeys());
+        if (newest != null) {
+            neededKeys.addAll(Checkpoints.listSegmentKeys(newest));
+        }
+        return releasedKeys.stream().filter(key -> !neededKeys.contains(key)).toList();
+    }
+
+    /** Returns the object keys of the segments that a rebuild of history may need. */
+    public Set<String> listRepairSourceKeys() throws IOException {
+        long holdTs = findCheckpointHoldTs(view);
+        Set<String> segmentKeys = new HashSet<>();
+        for (String key : holdTs == 0 ? List.<String>of() : Checkpoints.listKeys(store)) {
+            Checkpoint checkpoint =
+                    key.compareTo(Checkpoints.formatKey(holdTs)) < 0 ? Checkpoints.readCheckpoint(store, key) : null;
+            if (checkpoint != null) {
+                segmentKeys.addAll(Checkpoints.listSegmentKeys(checkpoint));
+            }
+        }
+        return segmentKeys;
+    }
+
+    /** Returns true unless another indexer has recently written the newest checkpoint. */
+    public boolean needsTakeover() throws IOException {
+        String oldestRecentKey = Checkpoints.formatKey(view.getLatestCut().getTs() - TAKEOVER_TIMEOUT_MICROS);
+        String newestKey = Iterables.getLast(Checkpoints.listKeys(store), Checkpoints.formatKey(createdTs));
+        return newestKey.compareTo(oldestRecentKey) < 0 || newestKey.equals(Checkpoints.formatKey(writtenTs));
+    }
+
+    /** Writes a checkpoint if the view has changed. */
+    public void updateCheckpoint() throws IOException {
+        long ts = view.getLatestCut().getTs();
+        Checkpoint current = captureView();
+        if (written != null
+                && ts - writtenTs < REWRITE_INTERVAL_MICROS
+                && written.getLastWrite().equals(current.getLastWrite())
+                && written.getCollectionsList().equals(current.getCollectionsList())
+                && written.getManifestsList().equals(current.getManifestsList())) {
+            return;
+        }
+        Checkpoint checkpoint = addOldestSnapshots(current, findPreviousCheckpoint());
+        // After a failure, either checkpoint can be the newest.
+        written = null;
+        Checkpoints.writeCheckpoint(store, ts, checkpoint, scratchDirectory);
+        expiredBeforeTs.set(Math.min(writtenTs, ts - RETENTION_MICROS));
+        written = checkpoint;
+        writtenTs = ts;
+    }
+
+    private synchronized Checkpoint captureView() {
+        // The view is live. In this order, the horizon and the drops are at least those that the segments have applied.
+        captured = Checkpoint.newBuilder()
+                .setFormatVersion(Checkpoints.FORMAT_VERSION)
+                .addAllManifests(IntStream.range(0, view.getPartitionCount())
+                        .mapToObj(view::getManifest)
+                        .toList())
+                .setGcHorizonTs(view.getGcHorizonTs())
+                .addAllCollections(view.listCollections(""))
+                .setLastWrite(view.getLastWrite())
+                .setClusterId(ClusterId.fromCursorKey(view.getCursorKey()).text())
+                .setPosition(getLatestPosition())
+                .build();
+        return captured;
+    }
+
+    private HistoryPosition getLatestPosition() {
+        // In this order, the history has the cut's epoch.
+        long ts = view.getLatestCut().getTs();
+        return Epochs.getPosition(view.getEpochHistory(), ts);
+    }
+
+    private synchronized Checkpoint getCapturedView() {
+        return captured;
+    }
+
+    /** Deletes the checkpoints that {@link #updateCheckpoint} has superseded, unless they are held. */
+    public void deleteExpiredCheckpoints() throws IOException {
+        long beforeTs = expiredBeforeTs.get();
+        if (beforeTs <= 0) {
+            return;
+        }
+        String oldestRetainedKey = Checkpoints.formatKey(beforeTs);
+        List<String> keys = Checkpoints.listKeys(store);
+        Set<String> heldKeys =
+                hold.selectCheckpointKeys(keys, view.getLatestCut().getTs());
+        String firstUnheldKey = Checkpoints.formatKey(findCheckpointHoldTs(view));
+        List<String> expiredKeys = keys.stream()
+                .filter(key -> key.compareTo(firstUnheldKey) >= 0)
+                .filter(key -> key.compareTo(oldestRetainedKey) < 0 && !heldKeys.contains(key))
+                .toList();
+        if (!expiredKeys.isEmpty()) {
+            store.deleteObjects(expiredKeys);
+        }
+        expiredBeforeTs.compareAndSet(beforeTs, 0);
+    }
+
+    private @Nullable Checkpoint readNewestCheckpoint() throws IOException {
+        Checkpoint known = written;
+        return known == null ? Checkpoints.readNewest(store, _ -> {}) : known;
+    }
+
+    /** An unreadable checkpoint must not prevent its own replacement. */
+    private @Nullable Checkpoint findPreviousCheckpoint() {
+        try {
+            return readNewestCheckpoint();
+        } catch (IOException _) {
+            return null;
+        }
+    }
+
+    /** Segments that have not changed since {@code previous} have lost no snapshot, whatever the GC horizon has passed. */
+    private static Checkpoint addOldestSnapshots(Checkpoint current, @Nullable Checkpoint previous) {
+        Checkpoint.Builder checkpoint = current.toBuilder();
+        for (PartitionManifest manifest : current.getManifestsList()) {
+            int partition = manifest.getPartition();
+            Checkpoint source = previous != null
+                            && partition < previous.getManifestsCount()
+                            && previous.getManifests(partition).getVersion() == manifest.getVersion()
+                    ? previous
+                    : current;
+            checkpoint.addOldestSnapshotTimestamps(Checkpoints.getOldestSnapshotTs(source, partition));
+        }
+        return checkpoint.build();
+    }
+
+    /** Returns the timestamp before which a running repair may need the checkpoints and their segments, or 0. */
+    private static long findCheckpointHoldTs(ClusterView view) {
+        return DamagedSegment.listSegments(view).stream()
+                .filter(segment -> segment.isHistory() && !segment.isLost())
+                .mapToLong(segment -> segment.damage().getDetectedTs())
+                .max()
+                .orElse(0);
+    }
+}

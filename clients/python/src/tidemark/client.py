@@ -70,6 +70,18 @@ class Client:
             "DELETE", _format_path(collection), is_repeatable=False, required_field="dropped_ts"
         )
 
+    def replace_collection(self, collection: str, source: str) -> int:
+        """Gives `source` the name `collection` at one timestamp, which it returns, and drops the predecessor.
+
+        Like a write, this is not repeated when its outcome is unknown.
+        """
+        path = _format_path(collection, "/replace")
+        published_ts: int = self._transport.execute_call(
+            "POST", path, {"source": source}, is_repeatable=False, required_field="published_ts"
+        )
+        self._record_commit(collection, published_ts)
+        return published_ts
+
     def write(
         self,
         collection: str,
@@ -87,11 +99,14 @@ class Client:
         """
         body = {"upserts": upserts, "deletes": deletes, "patches": patches, "timeout_ms": timeout_ms}
         commit_ts = self._writes.commit_write(_format_path(collection, "/write"), body, commit_deadline_ts)
+        self._record_commit(collection, commit_ts)
+        return commit_ts
+
+    def _record_commit(self, collection: str, commit_ts: int) -> None:
         if self._read_your_writes:
             slot = hash(collection) % _COMMIT_SLOT_COUNT
             with self._commit_lock:
                 self._commit_timestamps[slot] = max(self._commit_timestamps[slot], commit_ts)
-        return commit_ts
 
     def search(
         self, collection: str, query: str | None = None, **options: Unpack[models.SearchOptions]

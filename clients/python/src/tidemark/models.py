@@ -20,6 +20,8 @@ class CollectionInfo(TypedDict):
     analyzer: Analyzer
     vector_dimensions: NotRequired[int]
     created_ts: int
+    published_ts: NotRequired[int]
+    origin: NotRequired[str]
     document_count: int
     snapshot_ts: int
 

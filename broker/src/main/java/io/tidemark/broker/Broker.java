@@ -11,6 +11,7 @@ import io.tidemark.broker.admission.SharedResultQuota;
 import io.tidemark.broker.api.admin.AdminRoutes;
 import io.tidemark.broker.api.admin.CollectionRoutes;
 import io.tidemark.broker.api.admin.PinRoutes;
+import io.tidemark.broker.api.admin.PublishRoutes;
 import io.tidemark.broker.api.search.SearchRoutes;
 import io.tidemark.broker.api.write.WriteRoutes;
 import io.tidemark.broker.catalog.CollectionService;
@@ -131,6 +132,7 @@ public final class Broker implements AutoCloseable {
         List<Endpoint> routes = new ArrayList<>(listCollectionRoutes(
                 view, collections, new WriteService(view, log, collections, readers, admission), searches, documents));
         routes.addAll(new AdminRoutes(controller, readers, readiness::checkReady).listRoutes());
+        routes.addAll(new PublishRoutes(view, collections, opener).listRoutes());
         routes.addAll(new PinRoutes(new PinService(controller)).listRoutes());
         routes.add(ContentRoute.forResource(
                 "/openapi.json", "openapi", "application/json", "io/tidemark/broker/openapi.json"));

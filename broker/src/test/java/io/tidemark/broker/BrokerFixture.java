@@ -96,6 +96,7 @@ abstract class BrokerFixture {
                 .isSubsetOf(
                         KindCase.CREATE_COLLECTION,
                         KindCase.DROP_COLLECTION,
+                        KindCase.PUBLISH_COLLECTION,
                         KindCase.SET_INDEXING_PAUSED,
                         KindCase.SET_PIN);
     }

@@ -115,6 +115,9 @@ class SecureClusterTest {
             POST   | /v1/collections/acme-eu/write    | root write owner
             PUT    | /v1/collections/acme-new         | root owner
             DELETE | /v1/collections/acme-missing     | root owner
+            POST   | /v1/collections/acme-eu/replace  | root owner
+            POST   | /v1/collections/acme-eu/hidden   | root owner
+            POST   | /v1/collections/acme-eu/renew    | root owner
             """)
     void eachRouteAdmitsExactlyItsKeys(String method, String path, String expectedKeyNames) {
         List<String> admitted = new ArrayList<>();
@@ -137,6 +140,23 @@ class SecureClusterTest {
                     .as(name)
                     .isBetween(400, 404);
         }
+    }
+
+    @Test
+    void aKeyCoversItsHiddenCollectionsAndMustCoverTheSourceOfAReplacement() {
+        String hiddenName = requireSuccess("outsider", "POST", "/v1/collections/other/hidden", "{}")
+                .get("name")
+                .asString();
+        for (String sourceName : List.of("other", hiddenName)) {
+            assertThat(sendRequest(
+                                    "owner",
+                                    "POST",
+                                    "/v1/collections/acme-new/replace",
+                                    "{\"source\": \"" + sourceName + "\"}")
+                            .statusCode())
+                    .isEqualTo(403);
+        }
+        requireSuccess("outsider", "DELETE", "/v1/collections/" + hiddenName, "");
     }
 
     @Test

@@ -22,13 +22,14 @@ import java.util.function.LongPredicate;
 final class IndexedRecords {
     private static final int INITIAL_CAPACITY = 64;
     private static final int INDEX_BYTES_PER_OPERATION = 3 * Integer.BYTES;
-    private static final int INDEX_BYTES_PER_RECORD = 2 * Long.BYTES + Integer.BYTES;
+    private static final int INDEX_BYTES_PER_RECORD = 3 * Long.BYTES + Integer.BYTES;
     private static final long NO_DEADLINE = -1;
 
     private final ByteString bytes;
     private int recordCount;
     private long[] collectionIds = new long[INITIAL_CAPACITY];
     private long[] commitDeadlines = new long[INITIAL_CAPACITY];
+    private long[] publishedTimestamps = new long[INITIAL_CAPACITY];
     /** For each record, the number of operations through it. */
     private int[] operationEnds = new int[INITIAL_CAPACITY];
 
@@ -55,6 +56,7 @@ final class IndexedRecords {
             collectionIds = Arrays.copyOf(collectionIds, 2 * recordCount);
             operationEnds = Arrays.copyOf(operationEnds, 2 * recordCount);
             commitDeadlines = Arrays.copyOf(commitDeadlines, 2 * recordCount);
+            publishedTimestamps = Arrays.copyOf(publishedTimestamps, 2 * recordCount);
         }
         commitDeadlines[recordCount] = NO_DEADLINE;
         int outerLimit = input.pushLimit(input.readRawVarint32());
@@ -64,6 +66,7 @@ final class IndexedRecords {
             switch (WireFormat.getTagFieldNumber(tag)) {
                 case WriteRecord.COLLECTION_ID_FIELD_NUMBER -> collectionIds[recordCount] = input.readInt64();
                 case WriteRecord.COMMIT_DEADLINE_TS_FIELD_NUMBER -> commitDeadlines[recordCount] = input.readInt64();
+                case WriteRecord.PUBLISHED_TS_FIELD_NUMBER -> publishedTimestamps[recordCount] = input.readInt64();
                 case WriteRecord.OPERATIONS_FIELD_NUMBER -> indexOperation(input, offset);
                 default -> input.skipField(tag);
             }
@@ -129,6 +132,10 @@ final class IndexedRecords {
                         size += CodedOutputStream.computeInt64Size(
                                 WriteRecord.COMMIT_DEADLINE_TS_FIELD_NUMBER, commitDeadlines[record]);
                     }
+                    if (publishedTimestamps[record] != 0) {
+                        size += CodedOutputStream.computeInt64Size(
+                                WriteRecord.PUBLISHED_TS_FIELD_NUMBER, publishedTimestamps[record]);
+                    }
                 }
             }
             recordSizes[record] = size;
@@ -146,6 +153,9 @@ final class IndexedRecords {
             output.writeInt64(WriteRecord.COLLECTION_ID_FIELD_NUMBER, collectionIds[record]);
             if (commitDeadlines[record] != NO_DEADLINE) {
                 output.writeInt64(WriteRecord.COMMIT_DEADLINE_TS_FIELD_NUMBER, commitDeadlines[record]);
+            }
+            if (publishedTimestamps[record] != 0) {
+                output.writeInt64(WriteRecord.PUBLISHED_TS_FIELD_NUMBER, publishedTimestamps[record]);
             }
             for (int operation = getOperationStart(record); operation < operationEnds[record]; operation++) {
                 if (matchesPartition.test(partitions[operation])) {

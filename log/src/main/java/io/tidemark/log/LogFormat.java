@@ -98,8 +98,16 @@ final class LogFormat {
         return Collections.binarySearch(range.getConflictTimestampsList(), commitTs) >= 0;
     }
 
-    /** {@code view} must include the cut that contains {@code commitTs}. */
-    static boolean isAfterDrop(ClusterView view, WriteRecord record, long commitTs) {
+    /**
+     * Returns true if the collection lost the name that the client wrote to before {@code commitTs}, by a drop or by its
+     * publication under another name. {@code view} must include the cut that contains {@code commitTs}.
+     */
+    static boolean hasLostName(ClusterView view, WriteRecord record, long commitTs) {
+        for (long publishedTs : view.listPublishedTimestamps(record.getCollectionId())) {
+            if (record.getPublishedTs() < publishedTs && publishedTs < commitTs) {
+                return true;
+            }
+        }
         long droppedTs = view.getDroppedTs(record.getCollectionId());
         return droppedTs != 0 && commitTs > droppedTs;
     }

@@ -127,7 +127,7 @@ final class LogScanner implements AutoCloseable {
                     boolean isVoid = commitTs > LogFormat.getCommitDeadlineTs(record, entry.getCommitDeadlineTs())
                             || LogFormat.isRevoked(range, entry.getCommitDeadlineTs())
                             || LogFormat.hasPatchConflict(range, commitTs)
-                            || LogFormat.isAfterDrop(view, record, commitTs);
+                            || LogFormat.hasLostName(view, record, commitTs);
                     if (isSelected && !isVoid && !sink.acceptRecord(commitTs, record)) {
                         return false;
                     }

@@ -204,10 +204,11 @@ final class PendingBatch {
 
     private void completeRecord(
             ClusterView view, ShardRange range, PendingRecord record, long commitTs, Consumer<PendingRecord> voidSink) {
-        if (LogFormat.isAfterDrop(view, record.record(), commitTs)) {
+        if (LogFormat.hasLostName(view, record.record(), commitTs)) {
             record.result()
                     .completeExceptionally(new TidemarkException(
-                            ErrorCode.COLLECTION_NOT_FOUND, "The collection was dropped before the write committed"));
+                            ErrorCode.COLLECTION_NOT_FOUND,
+                            "The collection was dropped or renamed before the write committed"));
         } else if (commitTs > LogFormat.getCommitDeadlineTs(record.record(), batch.getCommitDeadlineTs())) {
             voidSink.accept(record.countVoidCopy());
         } else if (LogFormat.hasPatchConflict(range, commitTs)) {

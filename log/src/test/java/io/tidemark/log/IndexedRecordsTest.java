@@ -61,7 +61,9 @@ class IndexedRecordsTest {
     }
 
     private static WriteRecord buildRecord(Random random) {
-        WriteRecord.Builder record = WriteRecord.newBuilder().setCollectionId(100L * random.nextInt(1, 4));
+        WriteRecord.Builder record = WriteRecord.newBuilder()
+                .setCollectionId(100L * random.nextInt(1, 4))
+                .setPublishedTs(1_000L * random.nextInt(3));
         for (int count = random.nextInt(5); count > 0; count--) {
             record.addOperations(Operation.newBuilder()
                     .setPartition(random.nextInt(PARTITION_COUNT))

@@ -217,6 +217,22 @@ class RemoteLogClientTest {
     }
 
     @Test
+    void hidesRecordsForANameThatTheirCollectionHasLost() throws Exception {
+        Change hidden = appendRecord(buildRecord(1, "hidden", 0, 0)).join();
+        WriteRecord published = buildRecord(1, "published", 0, 0).toBuilder()
+                .setPublishedTs(log.controller.markCollectionPublished(1))
+                .build();
+
+        assertThatThrownBy(appendRecord(buildRecord(1, "late", 0, 0))::join).hasMessageContaining("renamed");
+        List<Change> expected = List.of(hidden, appendRecord(published).join());
+        log.controller.markCollectionPublished(1);
+        assertThatThrownBy(appendRecord(published)::join).hasMessageContaining("renamed");
+
+        assertThat(awaitMutations(subscribeRecorder(1, 0))).isEqualTo(selectMutations(expected, 1, 0));
+        assertThat(log.client.readChanges(1, 0, 10, _ -> {}).changes()).isEqualTo(expected);
+    }
+
+    @Test
     void vectorsCountTowardsTheSizeOfABatch() throws Exception {
         WriteRecord.Builder record = buildRecord(1, "id", 0, 0).toBuilder();
         record.getOperationsBuilder(0).setVector(ByteString.copyFrom(new byte[500_000]));

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,6 +60,7 @@ public class FakeController implements ControllerClient, ClusterView {
     private final FakeManifests manifests;
     private final Map<String, Collection> collections = new ConcurrentHashMap<>();
     private final Map<Long, Long> droppedTimestamps = new ConcurrentHashMap<>();
+    private final Map<Long, List<Long>> publishedTimestamps = new ConcurrentHashMap<>();
     private final Map<String, Long> dropTsByName = new ConcurrentHashMap<>();
     private final List<Consumer<Cut>> listeners = new CopyOnWriteArrayList<>();
     private final List<Consumer<NodeReport.Builder>> contributors = new CopyOnWriteArrayList<>();
@@ -144,6 +146,37 @@ public class FakeController implements ControllerClient, ClusterView {
         droppedTimestamps.put(collectionId, advanceTimestamp(1));
     }
 
+    /** Renames a collection, and drops the one that had {@code name}, in a new cut. */
+    public synchronized Collection publishCollection(String sourceName, String name) {
+        long ts = getLatestCut().getTs() + 1;
+        Collection published = Objects.requireNonNull(collections.remove(sourceName)).toBuilder()
+                .setName(name)
+                .setSourceName(sourceName)
+                .setPublishedTs(ts)
+                .build();
+        publishedTimestamps
+                .computeIfAbsent(published.getId(), _ -> new CopyOnWriteArrayList<>())
+                .add(ts);
+        dropTsByName.put(sourceName, ts);
+        Collection predecessor = collections.put(name, published);
+        if (predecessor != null) {
+            droppedTimestamps.put(predecessor.getId(), ts);
+        }
+        advanceTimestamp(1);
+        return published;
+    }
+
+    /** Records a publication at the latest cut, for an id that {@link #createCollection} did not assign. */
+    public long markCollectionPublished(long collectionId) {
+        synchronized (sequencer) {
+            long ts = getLatestCut().getTs();
+            publishedTimestamps
+                    .computeIfAbsent(collectionId, _ -> new CopyOnWriteArrayList<>())
+                    .add(ts);
+            return ts;
+        }
+    }
+
     /** Records a drop at the latest cut, for an id that {@link #createCollection} did not assign. */
     public void markCollectionDropped(long collectionId) {
         synchronized (sequencer) {
@@ -219,6 +252,10 @@ public class FakeController implements ControllerClient, ClusterView {
                         createCollection(command.getCreateCollection().getName(), count == 0 ? partitionCount : count));
             }
             case DROP_COLLECTION -> dropCollection(command.getDropCollection().getCollectionId());
+            case PUBLISH_COLLECTION ->
+                result.setCollection(publishCollection(
+                        command.getPublishCollection().getSourceName(),
+                        command.getPublishCollection().getName()));
             case SET_INDEXING_PAUSED -> isIndexingPaused = command.getSetIndexingPaused();
             case REVOKE_BATCHES -> sequencer.revokeBatches(command.getRevokeBatches());
             case SET_PIN -> {
@@ -291,6 +328,11 @@ public class FakeController implements ControllerClient, ClusterView {
     @Override
     public long getDroppedTs(long collectionId) {
         return droppedTimestamps.getOrDefault(collectionId, 0L);
+    }
+
+    @Override
+    public List<Long> listPublishedTimestamps(long collectionId) {
+        return publishedTimestamps.getOrDefault(collectionId, List.of());
     }
 
     @Override

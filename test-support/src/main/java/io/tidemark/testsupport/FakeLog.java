@@ -110,7 +110,9 @@ public final class FakeLog implements LogClient {
     private long sequenceAppend(WriteRecord record) {
         synchronized (controller) {
             appendAction.run();
-            if (controller.isCollectionDropped(record.getCollectionId())) {
+            if (controller.isCollectionDropped(record.getCollectionId())
+                    || controller.listPublishedTimestamps(record.getCollectionId()).stream()
+                            .anyMatch(ts -> ts > record.getPublishedTs())) {
                 throw new TidemarkException(ErrorCode.COLLECTION_NOT_FOUND, "The collection was dropped");
             }
             return commitRecord(record);

@@ -35,7 +35,7 @@ public interface ClusterView {
                 .orNull();
     }
 
-    /** Returns the live collections whose names follow {@code afterName}, in order of name, without copying them. */
+    /** Returns the live collections, hidden ones too, whose names follow {@code afterName}, by name and without a copy. */
     Iterable<Collection> listCollections(String afterName);
 
     /** Returns true only if the collection was created and then dropped. */
@@ -43,6 +43,11 @@ public interface ClusterView {
 
     /** Returns the timestamp of a drop, or 0 if there was none within the log retention. */
     long getDroppedTs(long collectionId);
+
+    /** Returns when the collection was published within the log retention, ascending. It may be dropped by now. */
+    default List<Long> listPublishedTimestamps(long collectionId) {
+        return List.of();
+    }
 
     /** On a node that is neither a broker nor an indexer, only the manifests of assigned partitions are current. */
     PartitionManifest getManifest(int partition);

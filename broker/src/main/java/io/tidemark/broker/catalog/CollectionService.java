@@ -1,6 +1,7 @@
 package io.tidemark.broker.catalog;
 
 import com.google.common.collect.Streams;
+import io.tidemark.api.CollectionNames;
 import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -10,6 +11,8 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.api.proto.DropCollection;
+import io.tidemark.api.proto.PublishCollection;
+import io.tidemark.api.proto.RenewCollection;
 import io.tidemark.broker.admission.RollbackGate;
 import io.tidemark.query.Deadline;
 import java.util.List;
@@ -18,7 +21,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Creates, finds, lists and drops collections. */
+/** Creates, finds, lists, publishes and drops collections. */
 public final class CollectionService {
     private final ControllerClient controller;
     private final Function<String, @Nullable Collection> collectionFinder;
@@ -46,11 +49,26 @@ public final class CollectionService {
         Futures.awaitController(controller.requestFreshCut(), deadline);
         Collection collection = collectionFinder.apply(name);
         if (collection == null) {
-            throw new TidemarkException(
-                    ErrorCode.COLLECTION_NOT_FOUND,
-                    "Collection '" + name + "' does not exist; create it with PUT /v1/collections/" + name);
+            throw createNotFoundFailure(name);
         }
         return collection;
+    }
+
+    private static TidemarkException createNotFoundFailure(String name) {
+        return new TidemarkException(
+                ErrorCode.COLLECTION_NOT_FOUND,
+                "Collection '" + name + "' does not exist; "
+                        + (CollectionNames.isHidden(name)
+                                ? "it was published or dropped, or its lease ended"
+                                : "create it with PUT /v1/collections/" + name));
+    }
+
+    /** Returns false if the view has dropped {@code collection} or published it again since it was looked up. */
+    public boolean isCurrent(Collection collection) {
+        Collection current = collectionFinder.apply(collection.getName());
+        return current != null
+                && current.getId() == collection.getId()
+                && current.getPublishedTs() == collection.getPublishedTs();
     }
 
     /** Returns the visible collections after {@code afterName} by name, as of a cut that follows this call. */
@@ -58,7 +76,8 @@ public final class CollectionService {
         RollbackGate.checkView(controller.getView());
         Futures.awaitController(controller.requestFreshCut(), deadline);
         List<Collection> collections = Streams.stream(controller.getView().listCollections(afterName))
-                .filter(collection -> isVisible.test(collection.getName()))
+                .filter(collection ->
+                        !CollectionNames.isHidden(collection.getName()) && isVisible.test(collection.getName()))
                 .limit(limit + 1L)
                 .toList();
         return collections.size() <= limit
@@ -75,21 +94,79 @@ public final class CollectionService {
                 .getCollection();
     }
 
+    /** Makes the lease of a hidden collection end {@code ttlMs} from now. */
+    public Collection renewCollection(String name, long ttlMs, Deadline deadline) {
+        RollbackGate.checkView(controller.getView());
+        Command command = Command.newBuilder()
+                .setRenewCollection(RenewCollection.newBuilder().setName(name).setTtlMs(ttlMs))
+                .build();
+        return Futures.awaitController(controller.submitCommand(command), deadline)
+                .getCollection();
+    }
+
+    /**
+     * Gives {@code source} the name {@code name} at one timestamp. As with {@link #dropCollection}, any refusal but {@code
+     * commit_unknown} means that this call changes nothing.
+     */
+    public Collection publishCollection(Collection source, String name, boolean dropsPredecessor, Deadline deadline) {
+        long commitDeadlineTs = computeCommitDeadline("replacement", deadline);
+        Command command = Command.newBuilder()
+                .setPublishCollection(PublishCollection.newBuilder()
+                        .setCollectionId(source.getId())
+                        .setSourceName(source.getName())
+                        .setName(name)
+                        .setDropsPredecessor(dropsPredecessor)
+                        .setCommitDeadlineTs(commitDeadlineTs))
+                .build();
+        try {
+            return Futures.awaitController(controller.submitCommand(command), deadline)
+                    .getCollection();
+        } catch (TidemarkException e) {
+            // The cut is read first, so that the view has every publication through it.
+            if (e.getCode() != ErrorCode.UNAVAILABLE
+                    || (controller.getView().getLatestCut().getTs() >= commitDeadlineTs && isCurrent(source))) {
+                throw e;
+            }
+            throw new CommitUnknownException(
+                    "The controller did not confirm that '" + source.getName() + "' with created_ts "
+                            + source.getCreatedTs()
+                            + " took the name '" + name
+                            + "'. That commits at or before commit_deadline_ts, or never; GET the collection to find out",
+                    commitDeadlineTs);
+        }
+    }
+
+    /** Returns the view's collection {@code name} if it was published from the hidden collection {@code sourceName}. */
+    public @Nullable Collection findPublished(String name, String sourceName) {
+        Collection collection = collectionFinder.apply(name);
+        return collection != null
+                        && CollectionNames.isHidden(sourceName)
+                        && collection.getSourceName().equals(sourceName)
+                ? collection
+                : null;
+    }
+
+    private long computeCommitDeadline(String operation, Deadline deadline) {
+        long remainingMicros = TimeUnit.NANOSECONDS.toMicros(deadline.getRemainingNanos());
+        if (remainingMicros <= 0) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    deadline.timeoutMs() + " ms passed before the " + operation + " was sent; retry it");
+        }
+        return controller.getView().getLatestCut().getTs() + remainingMicros;
+    }
+
     /**
      * Returns the timestamp of the drop. Any refusal but {@code commit_unknown} means that this call drops nothing,
      * because a client repeats it by name, which may by then belong to another collection.
      */
     public long dropCollection(Collection collection, Deadline deadline) {
-        long remainingMicros = TimeUnit.NANOSECONDS.toMicros(deadline.getRemainingNanos());
-        if (remainingMicros <= 0) {
-            throw new TidemarkException(
-                    ErrorCode.UNAVAILABLE, deadline.timeoutMs() + " ms passed before the drop was sent; retry it");
-        }
         ClusterView view = controller.getView();
-        long commitDeadlineTs = view.getLatestCut().getTs() + remainingMicros;
+        long commitDeadlineTs = computeCommitDeadline("drop", deadline);
         Command command = Command.newBuilder()
                 .setDropCollection(DropCollection.newBuilder()
                         .setCollectionId(collection.getId())
+                        .setName(collection.getName())
                         .setCommitDeadlineTs(commitDeadlineTs))
                 .build();
         try {

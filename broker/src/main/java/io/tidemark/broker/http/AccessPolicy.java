@@ -1,5 +1,6 @@
 package io.tidemark.broker.http;
 
+import io.tidemark.api.CollectionNames;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.security.Access;
@@ -29,15 +30,19 @@ record AccessPolicy(Access access, Scope scope) {
             case "get_collection", "search", "get", "scan", "changes" ->
                 new AccessPolicy(Access.READ, Scope.COLLECTION);
             case "write" -> new AccessPolicy(Access.WRITE, Scope.COLLECTION);
-            case "create_collection", "drop_collection" -> new AccessPolicy(Access.ADMIN, Scope.COLLECTION);
+            case "create_collection",
+                    "drop_collection",
+                    "replace_collection",
+                    "create_hidden_collection",
+                    "renew_hidden_collection" -> new AccessPolicy(Access.ADMIN, Scope.COLLECTION);
             default -> new AccessPolicy(Access.ADMIN, Scope.CLUSTER);
         };
     }
 
     /** Runs before any lookup, so that a refusal does not reveal whether a collection exists. */
     void checkKey(ApiKey key, String pathParameter) {
-        if (scope == Scope.COLLECTION && !key.coversCollection(pathParameter)) {
-            throw createFailure(key, "does not cover the collection '" + pathParameter + "'");
+        if (scope == Scope.COLLECTION) {
+            checkCoverage(key, pathParameter);
         }
         if (scope == Scope.CLUSTER && !key.coversAllCollections()) {
             throw createFailure(key, "covers only some collections, but this operation concerns the whole cluster");
@@ -46,6 +51,13 @@ record AccessPolicy(Access access, Scope scope) {
             throw createFailure(
                     key,
                     "has " + key.access().getWireName() + " access, but this operation needs " + access.getWireName());
+        }
+    }
+
+    /** A key covers the hidden collections that are built for its collections. */
+    static void checkCoverage(ApiKey key, String collectionName) {
+        if (!key.coversCollection(CollectionNames.getBaseName(collectionName))) {
+            throw createFailure(key, "does not cover the collection '" + collectionName + "'");
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.broker.http;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
 import io.helidon.common.uri.UriQuery;
+import io.tidemark.api.CollectionNames;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
@@ -29,9 +30,21 @@ public record Exchange(
     private static final int CONTROLLER_TIMEOUT_MS = 5_000;
     private static final int MAX_QUOTED_NAME_LENGTH = 256;
     private static final Pattern COLLECTION_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
+    private static final Pattern HIDDEN_NAME =
+            Pattern.compile(COLLECTION_NAME.pattern() + CollectionNames.HIDDEN_SUFFIX_PATTERN);
 
+    /** Returns the name in the path, which may be that of a hidden collection. */
     public String getCollectionName() {
-        return checkCollectionName(pathParameter);
+        return checkHiddenOrVisibleName(pathParameter);
+    }
+
+    public static String checkHiddenOrVisibleName(String name) {
+        return CollectionNames.isHidden(name) && HIDDEN_NAME.matcher(name).matches() ? name : checkCollectionName(name);
+    }
+
+    /** Throws {@code forbidden} unless the key also covers {@code name}, which the body names. */
+    public void checkCollectionAccess(String name) {
+        AccessPolicy.checkCoverage(key, name);
     }
 
     public static String checkCollectionName(String name) {

@@ -77,6 +77,12 @@ public final class Responses {
             json.writeStringProperty("name", collection.getName());
             json.writeNumberProperty("partitions", collection.getPartitionCount());
             json.writeNumberProperty("created_ts", collection.getCreatedTs());
+            if (collection.getPublishedTs() != 0) {
+                json.writeNumberProperty("published_ts", collection.getPublishedTs());
+            }
+            if (!collection.getOrigin().isEmpty()) {
+                json.writeStringProperty("origin", collection.getOrigin());
+            }
             json.writeStringProperty(
                     "analyzer", Ascii.toLowerCase(collection.getAnalyzer().name()));
             if (collection.getVectorDimensionCount() > 0) {

@@ -14,6 +14,7 @@ import io.tidemark.broker.snapshot.SnapshotRequest;
 import io.tidemark.broker.snapshot.SnapshotSelector;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.route.OutageDiagnosis;
+import io.tidemark.query.route.ReaderPool;
 import io.tidemark.query.tree.QueryTree;
 import java.util.BitSet;
 import java.util.List;
@@ -61,6 +62,10 @@ public final class ReadOpener {
                 return attempt.get();
             } catch (TidemarkException e) {
                 boolean isInvalid = e.getCode() == ErrorCode.INVALID_REQUEST;
+                if (known == null && !isInvalid) {
+                    // The view may have received the collection during the attempt.
+                    known = view.findCollection(name);
+                }
                 if (known == null || !(isInvalid || e.getCode() == ErrorCode.COLLECTION_NOT_FOUND)) {
                     throw e;
                 }
@@ -70,6 +75,12 @@ public final class ReadOpener {
                 }
             }
         }
+    }
+
+    /** Blocks until both lanes can search {@code collection} with all writes through the view's latest cut. */
+    public void awaitIndexed(Collection collection, Deadline deadline) {
+        SnapshotRequest latest = SnapshotRequest.createFresh(view.getLatestCut().getTs());
+        selector.selectSnapshot(latest, collection, ReaderPool.LANES, listPartitions(collection), deadline);
     }
 
     /** Opens a read of all of the collection's partitions. */
@@ -89,8 +100,14 @@ public final class ReadOpener {
             long startNanos = System.nanoTime();
             // Selection comes first, so that a read that waits for a slow partition holds no permit.
             long snapshotTs = selector.selectSnapshot(snapshot, collection, lanes, partitions, deadline);
-            if (view.isCollectionDropped(collection.getId())) {
+            if (!collections.isCurrent(collection)) {
                 continue;
+            }
+            if (snapshotTs < collection.getPublishedTs()) {
+                throw new TidemarkException(
+                        ErrorCode.SNAPSHOT_EXPIRED,
+                        "Collection '" + name + "' was replaced or recovered after snapshot_ts " + snapshotTs
+                                + "; read it at " + collection.getPublishedTs() + " or later");
             }
             if (snapshotTs < collection.getPredecessorDroppedTs()) {
                 throw new TidemarkException(

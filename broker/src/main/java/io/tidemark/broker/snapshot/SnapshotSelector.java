@@ -41,7 +41,8 @@ public final class SnapshotSelector {
 
     /**
      * Blocks until a snapshot satisfies {@code request}. The result is at or below the view's latest cut, so the view
-     * knows of every collection that was dropped before it. A fresh snapshot includes the collection's creation.
+     * knows of every collection that was dropped before it. A fresh snapshot includes the collection's creation and
+     * its publication.
      */
     public long selectSnapshot(
             SnapshotRequest request, Collection collection, List<Lane> lanes, BitSet partitions, Deadline deadline) {
@@ -54,8 +55,10 @@ public final class SnapshotSelector {
                     listReplicas(lanes, partitions), collection.getId(), snapshotTs, ErrorCode.UNAVAILABLE, deadline);
             return snapshotTs;
         }
-        awaitCut("min_ts", request.minTs(), deadline);
-        long freshTs = Math.max(awaitFreshTs(deadline), Math.max(collection.getCreatedTs(), view.getGcHorizonTs()));
+        long namedTs = Math.max(collection.getCreatedTs(), collection.getPublishedTs());
+        // The view lists a collection just before it has the cut that named it.
+        awaitCut("min_ts", Math.max(request.minTs(), namedTs), deadline);
+        long freshTs = Math.max(awaitFreshTs(deadline), Math.max(namedTs, view.getGcHorizonTs()));
         long floorTs = Math.max(freshTs, request.minTs());
         ErrorCode lagCode = request.minTs() >= freshTs ? ErrorCode.MIN_TS_NOT_REACHED : ErrorCode.TOO_STALE;
         List<PartitionReplicas> needed = listReplicas(lanes, partitions);

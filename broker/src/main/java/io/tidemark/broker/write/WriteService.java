@@ -9,6 +9,7 @@ import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.LogClient.ChangePage;
+import io.tidemark.api.log.PatchConflictException;
 import io.tidemark.api.proto.AcceptedLoss;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Lane;
@@ -53,10 +54,15 @@ public final class WriteService {
     long commitWrite(String name, WriteRequest request, PatchCheck check, Deadline deadline) {
         while (true) {
             Collection collection = bindCollection(name, request, deadline);
+            if (check.snapshotTs() != 0 && check.snapshotTs() < collection.getPublishedTs()) {
+                // The patches were checked against the documents of the predecessor.
+                throw new PatchConflictException();
+            }
             try (var _ = admission.admitWrite(collection.getId(), deadline)) {
                 return commitRecord(createRecord(collection, request, check), check.patchedRowBytes(), deadline);
             } catch (TidemarkException e) {
-                // A record that is sequenced after the drop is void. The name may by now belong to a new collection.
+                // A record that is sequenced after a drop or a publication is void. Another collection may have the
+                // name.
                 if (e.getCode() != ErrorCode.COLLECTION_NOT_FOUND) {
                     throw e;
                 }
@@ -69,6 +75,7 @@ public final class WriteService {
         while (true) {
             Collection collection = collections.getCurrentCollection(name, deadline);
             Epochs.checkNotSkipped(view.getEpochHistory(), "after_ts", afterTs);
+            checkNotPublishedAfter(collection, afterTs);
             checkNoDropAfter(collection, afterTs);
             // The log refuses a truncated range with a message that does not name the loss.
             checkNoLoss(collection, afterTs);
@@ -79,7 +86,7 @@ public final class WriteService {
                     limit,
                     sizeBytes -> memory.reserveBytes(sizeBytes, deadline));
             // After a drop, through_ts could pass the first changes of a new collection of this name.
-            if (!view.isCollectionDropped(collection.getId())) {
+            if (collections.isCurrent(collection)) {
                 // The page may end beyond a skip that was committed during the read.
                 Epochs.checkNotSkipped(view.getEpochHistory(), "after_ts", afterTs);
                 checkNoLoss(collection, afterTs);
@@ -101,6 +108,18 @@ public final class WriteService {
                                 + " that was accepted at " + lossTs
                                 + "; scan the collection again, and follow the changes after that snapshot");
             }
+        }
+    }
+
+    /** The feed has no entry for the documents that a collection is published with, so it cannot start at 0 either. */
+    private static void checkNotPublishedAfter(Collection collection, long afterTs) {
+        if (afterTs < collection.getPublishedTs()) {
+            throw new TidemarkException(
+                    ErrorCode.SNAPSHOT_EXPIRED,
+                    "Collection '" + collection.getName() + "' was replaced or recovered at "
+                            + collection.getPublishedTs()
+                            + ", which follows after_ts " + afterTs
+                            + "; discard the earlier documents, scan the collection, and follow the changes after that snapshot");
         }
     }
 
@@ -133,7 +152,9 @@ public final class WriteService {
     }
 
     private WriteRecord createRecord(Collection collection, WriteRequest request, PatchCheck check) {
-        WriteRecord.Builder record = WriteRecord.newBuilder().setCollectionId(collection.getId());
+        WriteRecord.Builder record = WriteRecord.newBuilder()
+                .setCollectionId(collection.getId())
+                .setPublishedTs(collection.getPublishedTs());
         request.commitDeadlineTs().ifPresent(record::setCommitDeadlineTs);
         int clusterPartitionCount = view.getPartitionCount();
         for (Operation.Builder operation : request.operations()) {

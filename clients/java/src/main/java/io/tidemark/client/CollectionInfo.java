@@ -4,21 +4,28 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A collection's settings, and its size at {@code snapshotTs}. {@code createdTs} tells apart collections of one name. */
+/**
+ * A collection's settings, and its size at {@code snapshotTs}. {@code createdTs} tells apart collections of one name.
+ *
+ * @param publishedTs when the collection took its name by a replacement or a recovery, or 0
+ * @param origin as passed to {@link TidemarkClient#createHiddenCollection}
+ */
 public record CollectionInfo(
         int partitions,
         long documentCount,
         long snapshotTs,
         long createdTs,
         Analyzer analyzer,
-        @Nullable Integer vectorDimensions) {
+        @Nullable Integer vectorDimensions,
+        long publishedTs,
+        @Nullable String origin) {
     @JsonCreator
     public CollectionInfo {
         analyzer = Objects.requireNonNullElse(analyzer, Analyzer.STANDARD);
     }
 
     public CollectionInfo(int partitions, long documentCount, long snapshotTs) {
-        this(partitions, documentCount, snapshotTs, 0, Analyzer.STANDARD, null);
+        this(partitions, documentCount, snapshotTs, 0, Analyzer.STANDARD, null, 0, null);
     }
 
     public CollectionSettings toSettings() {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A thread-safe client of one cluster. Every call throws {@link TidemarkClientException} when it fails.
@@ -33,6 +34,9 @@ public final class TidemarkClient implements AutoCloseable {
 
     private record DropResponse(
             @JsonProperty(required = true) long droppedTs) {}
+
+    private record ReplaceResponse(
+            @JsonProperty(required = true) long publishedTs) {}
 
     private record PinRequest(
             long ttlMs, @Nullable Long snapshotTs, @Nullable Boolean holdChanges) {}
@@ -80,6 +84,45 @@ public final class TidemarkClient implements AutoCloseable {
     public void deleteCollection(String collection) {
         transport.executeCall(
                 new Call("DELETE", formatPath(collection, ""), null, OTHER_TIMEOUT_MS, false), DropResponse.class);
+    }
+
+    /**
+     * Gives {@code source} the name {@code collection} at one timestamp, which it returns, and drops the collection that had
+     * that name. Like a write, it is not repeated when its outcome is unknown.
+     */
+    public long replaceCollection(String collection, String source) {
+        return publishCollection(collection, Map.of("source", source), /* isRepeatable= */ false);
+    }
+
+    long publishCollection(String collection, Map<String, Object> body, boolean isRepeatable) {
+        Call call = new Call("POST", formatPath(collection, "/replace"), body, OTHER_TIMEOUT_MS, isRepeatable);
+        long publishedTs = transport.executeCall(call, ReplaceResponse.class).publishedTs();
+        if (readsOwnWrites) {
+            commits.recordCommit(collection, publishedTs);
+        }
+        return publishedTs;
+    }
+
+    /**
+     * Creates a collection that stays invisible until it is published as {@code collection}.
+     *
+     * @param origin where the documents come from; {@link CollectionInfo#origin} returns it
+     */
+    public HiddenCollection createHiddenCollection(
+            String collection, CollectionSettings settings, @Nullable String origin) {
+        ObjectNode body = Json.MAPPER.valueToTree(settings);
+        body.put("ttl_ms", HiddenCollection.TTL.toMillis()).put("origin", origin);
+        // A retry may leave a second, empty collection, which ends with its lease.
+        JsonNode created = executeRepeatable("POST", formatPath(collection, "/hidden"), body, JsonNode.class);
+        return new HiddenCollection(this, collection, created.required("name").stringValue());
+    }
+
+    void renewHiddenCollection(String hiddenName) {
+        executeRepeatable(
+                "POST",
+                formatPath(hiddenName, "/renew"),
+                Map.of("ttl_ms", HiddenCollection.TTL.toMillis()),
+                JsonNode.class);
     }
 
     /**
@@ -291,7 +334,9 @@ public final class TidemarkClient implements AutoCloseable {
     }
 
     private static String encodeSegment(String segment) {
-        return URLEncoder.encode(segment, StandardCharsets.UTF_8).replace("+", "%20");
+        return URLEncoder.encode(segment, StandardCharsets.UTF_8)
+                .replace("+", "%20")
+                .replace("%7E", "~");
     }
 
     /** Closes the idle connections now, and the others when their calls end. */

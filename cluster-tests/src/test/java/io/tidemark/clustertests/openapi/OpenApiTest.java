@@ -98,6 +98,11 @@ class OpenApiTest {
         callOperation("list_collections", "?limit=1&after=A", "");
         callOperation("get_collection", "a", "");
         callOperation("batch", "", "{'path': '/v1/collections/a/get'}\n{'ids': []}\n");
+        String hiddenName = callOperation("create_hidden_collection", "c", "{'partitions': 1, 'origin': 'a test'}")
+                .get("name")
+                .asString();
+        callOperation("renew_hidden_collection", hiddenName, "{'ttl_ms': 600000}");
+        callOperation("replace_collection", "c", "{'source': '" + hiddenName + "', 'if_absent': true}");
         callOperation("drop_collection", "b", "");
         String pinId = callOperation("create_pin", "", "{'ttl_ms': 60000, 'hold_changes': true}")
                 .get("pin_id")

@@ -5,7 +5,10 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.api.proto.DropCollection;
+import io.tidemark.api.proto.PublishCollection;
+import io.tidemark.api.proto.RenewCollection;
 import io.tidemark.controller.proto.CollectionDrop;
+import io.tidemark.controller.proto.CollectionPublication;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.proto.ViewUpdate;
 import java.util.ArrayDeque;
@@ -15,13 +18,25 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Live collections and recent drops. */
+/**
+ * Live collections, and recent drops and publications. A collection's transitions:
+ *
+ * <ul>
+ *   <li>created with a lease: hidden; without one: visible
+ *   <li>hidden or visible to visible under another name: {@link #publishCollection}
+ *   <li>hidden or visible to dropped: {@link #dropCollection}
+ *   <li>hidden to dropped: its lease ends
+ *   <li>visible to dropped: another collection is published under its name
+ * </ul>
+ */
 public final class Catalog {
     /** A write can be sequenced after the drop until its commit deadline, which this exceeds by a wide margin. */
     private static final long DROP_RETENTION_MICROS = TimeUnit.MINUTES.toMicros(5);
@@ -30,6 +45,9 @@ public final class Catalog {
     private final NavigableMap<Long, Collection> collectionsById = new TreeMap<>();
     private final Map<String, Collection> collectionsByName = new HashMap<>();
     private final Deque<CollectionDrop> drops;
+    private final Deque<CollectionPublication> publications;
+    private final CollectionLeases leases;
+    private final ObjLongConsumer<Collection> dropListener;
     /** The drops that a snapshot or a position in the change feed can still precede, oldest first. */
     private final SequencedMap<String, Long> dropTsByName = new LinkedHashMap<>();
 
@@ -39,11 +57,15 @@ public final class Catalog {
     /** No drop above this is missing from {@link #dropTsByName}. Empty while only legacy entries have been applied. */
     private OptionalLong forgottenDropTs;
 
-    public Catalog(StateSnapshot snapshot) {
+    /** @param dropListener receives each dropped collection, and the timestamp of its drop */
+    public Catalog(StateSnapshot snapshot, ObjLongConsumer<Collection> dropListener) {
+        this.dropListener = dropListener;
         ViewUpdate view = snapshot.getView();
         clusterPartitionCount = view.getGenesis().getPartitionCount();
         view.getCollectionsList().forEach(this::addCollection);
         drops = new ArrayDeque<>(view.getDropsList());
+        publications = new ArrayDeque<>(view.getPublicationsList());
+        leases = new CollectionLeases(snapshot);
         nextCollectionId = view.getNextCollectionId();
         nextFirstPartition = snapshot.getNextFirstPartition();
         dropsExpiredTs = view.getDropsExpiredTs();
@@ -79,12 +101,16 @@ public final class Catalog {
                 .setFirstPartition(nextFirstPartition)
                 .setPartitionCount(partitionCount)
                 .setCreatedTs(ts)
+                .setOrigin(command.getOrigin())
                 .setPredecessorDroppedTs(dropTsByName.getOrDefault(command.getName(), 0L))
                 .setAnalyzerValue(command.getAnalyzerValue())
                 .setVectorDimensionCount(command.getVectorDimensionCount());
         forgottenDropTs.ifPresent(builder::setForgottenDropTs);
         Collection collection = builder.build();
         nextFirstPartition = (nextFirstPartition + partitionCount) % clusterPartitionCount;
+        if (command.getTtlMs() > 0) {
+            leases.setLease(collection.getId(), ts + TimeUnit.MILLISECONDS.toMicros(command.getTtlMs()));
+        }
         addCollection(collection);
         changes.addCollections(collection);
         return collection;
@@ -95,33 +121,112 @@ public final class Catalog {
     }
 
     public Collection dropCollection(DropCollection command, long ts, ViewUpdate.Builder changes) {
-        if (command.hasCommitDeadlineTs() && ts > command.getCommitDeadlineTs()) {
-            throw new TidemarkException(
-                    ErrorCode.UNAVAILABLE,
-                    "The drop reached the controller after its deadline " + command.getCommitDeadlineTs()
-                            + "; retry it");
+        if (command.hasCommitDeadlineTs()) {
+            checkDeadline("drop", command.getCommitDeadlineTs(), ts);
         }
-        long collectionId = command.getCollectionId();
-        Collection collection = collectionsById.remove(collectionId);
-        if (collection == null) {
-            throw new TidemarkException(
-                    ErrorCode.COLLECTION_NOT_FOUND, "The collection with id " + collectionId + " does not exist");
-        }
-        collectionsByName.remove(collection.getName());
-        CollectionDrop drop = CollectionDrop.newBuilder()
-                .setCollectionId(collectionId)
-                .setTs(ts)
-                .build();
-        drops.add(drop);
-        dropTsByName.putLast(collection.getName(), ts);
-        changes.addDrops(drop);
+        Collection collection = getCollection(command.getCollectionId(), command.getName());
+        removeCollection(collection, ts, changes);
         return collection;
     }
 
-    /** Removes the drops that cannot void a record above {@code truncationLimitTs}. */
+    public Collection publishCollection(PublishCollection command, long ts, ViewUpdate.Builder changes) {
+        checkDeadline("replacement", command.getCommitDeadlineTs(), ts);
+        Collection source = getCollection(command.getCollectionId(), command.getSourceName());
+        if (source.getName().equals(command.getName())) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "'source' must name another collection than '" + command.getName() + "'");
+        }
+        Collection predecessor = collectionsByName.get(command.getName());
+        if (predecessor != null) {
+            if (!command.getDropsPredecessor()) {
+                throw new TidemarkException(
+                        ErrorCode.COLLECTION_EXISTS,
+                        "Collection '" + command.getName()
+                                + "' exists; choose another name, or replace it without 'if_absent'");
+            }
+            removeCollection(predecessor, ts, changes);
+        }
+        releaseName(source, ts);
+        Collection published = source.toBuilder()
+                .setName(command.getName())
+                .setSourceName(source.getName())
+                .setPublishedTs(ts)
+                .build();
+        addCollection(published);
+        CollectionPublication publication = CollectionPublication.newBuilder()
+                .setCollectionId(source.getId())
+                .setTs(ts)
+                .build();
+        publications.add(publication);
+        changes.addCollections(published).addPublications(publication);
+        return published;
+    }
+
+    public Collection renewCollection(RenewCollection command, long ts) {
+        Collection collection = collectionsByName.get(command.getName());
+        if (collection == null || !leases.hasLease(collection.getId())) {
+            throw new TidemarkException(
+                    ErrorCode.COLLECTION_NOT_FOUND,
+                    "There is no hidden collection '" + command.getName()
+                            + "'; if its lease has ended, build it again");
+        }
+        leases.setLease(collection.getId(), ts + TimeUnit.MILLISECONDS.toMicros(command.getTtlMs()));
+        return collection;
+    }
+
+    /** Drops the hidden collections whose lease has ended. */
+    public void expireLeases(long ts, ViewUpdate.Builder changes) {
+        for (long collectionId : leases.listExpiredIds(ts)) {
+            removeCollection(Objects.requireNonNull(collectionsById.get(collectionId)), ts, changes);
+        }
+    }
+
+    private static void checkDeadline(String operation, long commitDeadlineTs, long ts) {
+        if (ts > commitDeadlineTs) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "The " + operation + " reached the controller after its deadline " + commitDeadlineTs
+                            + "; retry it");
+        }
+    }
+
+    /** @param expectedName empty to accept any name */
+    private Collection getCollection(long collectionId, String expectedName) {
+        Collection collection = collectionsById.get(collectionId);
+        if (collection == null || !(expectedName.isEmpty() || expectedName.equals(collection.getName()))) {
+            throw new TidemarkException(
+                    ErrorCode.COLLECTION_NOT_FOUND, "The collection with id " + collectionId + " does not exist");
+        }
+        return collection;
+    }
+
+    private void removeCollection(Collection collection, long ts, ViewUpdate.Builder changes) {
+        collectionsById.remove(collection.getId());
+        releaseName(collection, ts);
+        CollectionDrop drop = CollectionDrop.newBuilder()
+                .setCollectionId(collection.getId())
+                .setTs(ts)
+                .build();
+        drops.add(drop);
+        changes.addDrops(drop);
+        dropListener.accept(collection, ts);
+    }
+
+    private void releaseName(Collection collection, long ts) {
+        collectionsByName.remove(collection.getName());
+        dropTsByName.putLast(collection.getName(), ts);
+        leases.removeLease(collection.getId());
+    }
+
+    /** Removes the drops and publications that cannot void a record above {@code truncationLimitTs}. */
     public void expireDrops(long truncationLimitTs) {
-        while (!drops.isEmpty() && drops.getFirst().getTs() + DROP_RETENTION_MICROS <= truncationLimitTs) {
-            dropsExpiredTs = drops.removeFirst().getTs();
+        long limitTs = truncationLimitTs - DROP_RETENTION_MICROS;
+        while (!drops.isEmpty() && drops.getFirst().getTs() <= limitTs) {
+            dropsExpiredTs = Math.max(dropsExpiredTs, drops.removeFirst().getTs());
+        }
+        while (!publications.isEmpty() && publications.getFirst().getTs() <= limitTs) {
+            dropsExpiredTs = Math.max(dropsExpiredTs, publications.removeFirst().getTs());
         }
     }
 
@@ -153,11 +258,22 @@ public final class Catalog {
                 .takeWhile(collection -> collection.getCreatedTs() > afterTs)
                 .forEach(update::addCollections);
         drops.stream().filter(drop -> drop.getTs() > afterTs).forEach(update::addDrops);
+        for (CollectionPublication publication : publications) {
+            if (publication.getTs() > afterTs) {
+                update.addPublications(publication);
+                Collection collection = collectionsById.get(publication.getCollectionId());
+                // The client knows this collection under an earlier name.
+                if (collection != null && collection.getCreatedTs() <= afterTs) {
+                    update.addCollections(collection);
+                }
+            }
+        }
     }
 
     public void writeSnapshot(StateSnapshot.Builder snapshot) {
         snapshot.setNextFirstPartition(nextFirstPartition).putAllDropTsByName(dropTsByName);
         forgottenDropTs.ifPresent(snapshot::setForgottenDropTs);
+        leases.writeSnapshot(snapshot);
     }
 
     private static String formatSettings(Collection collection) {

@@ -15,8 +15,10 @@ import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.controller.proto.CollectionPublication;
 import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.ViewUpdate;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,7 @@ final class LocalView implements ClusterView {
     private final Map<String, Collection> collectionsByName = new ConcurrentHashMap<>();
     private final Map<Long, Collection> collectionsById = new ConcurrentHashMap<>();
     private final Map<Long, Long> droppedTsById = new ConcurrentHashMap<>();
+    private final Map<Long, List<Long>> publishedTimestampsById = new ConcurrentHashMap<>();
     private final Map<Integer, PartitionManifest> manifests = new ConcurrentHashMap<>();
     private long dropsExpiredTs;
     private boolean knowsLostWrites;
@@ -146,11 +150,25 @@ final class LocalView implements ClusterView {
 
     private void updateCatalog(ViewUpdate update) {
         update.getDropsList().forEach(drop -> droppedTsById.put(drop.getCollectionId(), drop.getTs()));
+        for (CollectionPublication publication : update.getPublicationsList()) {
+            long collectionId = publication.getCollectionId();
+            publishedTimestampsById.put(
+                    collectionId,
+                    Stream.concat(listPublishedTimestamps(collectionId).stream(), Stream.of(publication.getTs()))
+                            .distinct()
+                            .toList());
+        }
+        // Every name gets its new collection before any is removed, so that a replaced name is never missing.
+        List<Collection> renamed = new ArrayList<>();
         for (Collection collection : update.getCollectionsList()) {
-            collectionsById.put(collection.getId(), collection);
+            Collection previous = collectionsById.put(collection.getId(), collection);
             sortedCollections.put(collection.getName(), collection);
             collectionsByName.put(collection.getName(), collection);
+            if (previous != null && !previous.getName().equals(collection.getName())) {
+                renamed.add(previous);
+            }
         }
+        renamed.forEach(this::removeName);
         update.getDropsList().forEach(drop -> removeCollection(drop.getCollectionId()));
         if (update.getIsCatalogComplete()) {
             Set<Long> liveIds =
@@ -163,15 +181,20 @@ final class LocalView implements ClusterView {
         if (dropsExpiredTs != update.getDropsExpiredTs()) {
             dropsExpiredTs = update.getDropsExpiredTs();
             droppedTsById.values().removeIf(droppedTs -> droppedTs <= dropsExpiredTs);
+            publishedTimestampsById.values().removeIf(timestamps -> timestamps.getLast() <= dropsExpiredTs);
         }
     }
 
     private void removeCollection(long collectionId) {
         Collection collection = collectionsById.remove(collectionId);
         if (collection != null) {
-            collectionsByName.remove(collection.getName(), collection);
-            sortedCollections.remove(collection.getName(), collection);
+            removeName(collection);
         }
+    }
+
+    private void removeName(Collection collection) {
+        collectionsByName.remove(collection.getName(), collection);
+        sortedCollections.remove(collection.getName(), collection);
     }
 
     @Override
@@ -245,6 +268,11 @@ final class LocalView implements ClusterView {
     @Override
     public long getDroppedTs(long collectionId) {
         return droppedTsById.getOrDefault(collectionId, 0L);
+    }
+
+    @Override
+    public List<Long> listPublishedTimestamps(long collectionId) {
+        return publishedTimestampsById.getOrDefault(collectionId, List.of());
     }
 
     @Override

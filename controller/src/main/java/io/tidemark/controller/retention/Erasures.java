@@ -3,6 +3,7 @@ package io.tidemark.controller.retention;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.CollectionNames;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Assignments;
@@ -142,7 +143,8 @@ public final class Erasures {
         }
         List<Collection> collections = Stream.concat(
                         Stream.ofNullable(live), drops.stream().map(ErasureSnapshot.Drop::getCollection))
-                .filter(collection -> collection.getName().equals(name))
+                .filter(collection ->
+                        CollectionNames.getBaseName(collection.getName()).equals(name))
                 .toList();
         BitSet partitions = new BitSet();
         partitions.set(0, partitionCount, collections.isEmpty());

@@ -43,8 +43,9 @@ public final class CollectionWriteRanges {
                 unlistedTs = cut.getTs();
             }
         }
+        // A published collection is listed again, and keeps its ranges.
         changes.getCollectionsList()
-                .forEach(created -> rangesByCollection.put(created.getId(), createRanges(cut.getTs())));
+                .forEach(created -> rangesByCollection.putIfAbsent(created.getId(), createRanges(cut.getTs())));
         changes.getDropsList().forEach(drop -> rangesByCollection.remove(drop.getCollectionId()));
     }
 

@@ -78,14 +78,14 @@ public final class ControllerState {
     public ControllerState(StateSnapshot snapshot) {
         ViewUpdate view = snapshot.getView();
         genesis = view.getGenesis();
-        catalog = new Catalog(snapshot);
+        erasures = new Erasures(snapshot);
+        catalog = new Catalog(snapshot, erasures::recordDrop);
         cutLog = new CutLog(snapshot);
         ledger = new ObjectLedger(snapshot);
         lineage = new MergeLineage(snapshot);
         manifests = new Manifests(snapshot, ledger, lineage);
         retention = new HistoryRetention(snapshot);
         logRetention = new LogRetention(snapshot, manifests, cutLog, retention);
-        erasures = new Erasures(snapshot);
         outcomes = new CommandOutcomes(snapshot);
         epochs = new EpochLog(view);
         growthHistory = new AttributeGrowthHistory(snapshot);
@@ -313,10 +313,11 @@ public final class ControllerState {
         switch (command.getKindCase()) {
             case CREATE_COLLECTION ->
                 result.setCollection(catalog.createCollection(command.getCreateCollection(), ts, changes));
-            case DROP_COLLECTION -> {
+            case DROP_COLLECTION ->
                 result.setCollection(catalog.dropCollection(command.getDropCollection(), ts, changes));
-                erasures.recordDrop(result.getCollection(), ts);
-            }
+            case PUBLISH_COLLECTION ->
+                result.setCollection(catalog.publishCollection(command.getPublishCollection(), ts, changes));
+            case RENEW_COLLECTION -> result.setCollection(catalog.renewCollection(command.getRenewCollection(), ts));
             case START_PURGE -> {
                 String name = command.getStartPurge();
                 erasures.startPurge(name, catalog.findCollection(name), ts, cutLog.listShards())
@@ -361,6 +362,7 @@ public final class ControllerState {
     }
 
     private void expireState(Entry entry, long ts, ViewUpdate.Builder changes) {
+        catalog.expireLeases(ts, changes);
         outcomes.expireOutcomes(ts);
         retention.advanceGcHorizon(ts, entry.getSnapshotRetentionMicros());
         manifests.expireHistorySegments(retention.getGcHorizonTs(), ts, changes);

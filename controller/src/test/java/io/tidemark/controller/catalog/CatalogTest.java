@@ -16,7 +16,7 @@ class CatalogTest {
             .setView(ViewUpdate.newBuilder().setGenesis(Genesis.newBuilder().setPartitionCount(1)))
             .build();
 
-    private Catalog catalog = new Catalog(EMPTY_STATE);
+    private Catalog catalog = new Catalog(EMPTY_STATE, (_, _) -> {});
 
     @Test
     void remembersADropUntilItHasLeftTheSnapshotsAndTheLog() {
@@ -26,7 +26,7 @@ class CatalogTest {
         catalog.expireDroppedNames(30, 15);
         StateSnapshot.Builder snapshot = EMPTY_STATE.toBuilder();
         catalog.writeSnapshot(snapshot);
-        catalog = new Catalog(snapshot.build());
+        catalog = new Catalog(snapshot.build(), (_, _) -> {});
         catalog.startDropHistory(30);
 
         assertThat(createCollection("late", 40).getPredecessorDroppedTs()).isEqualTo(20);

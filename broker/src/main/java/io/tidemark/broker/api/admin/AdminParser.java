@@ -18,24 +18,35 @@ public final class AdminParser {
     public static CreateCollection parseCollectionSettings(
             String collectionName, byte[] body, int clusterPartitionCount) {
         return JsonInput.parseOptionalBody(body, input -> {
-            CreateCollection.Builder settings = CreateCollection.newBuilder()
-                    .setName(collectionName)
-                    .setAnalyzer(AnalyzerKind.MULTILINGUAL)
-                    .setIsAnalyzerOmitted(true);
+            CreateCollection.Builder settings = createDefaultSettings(collectionName);
             for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
-                switch (name) {
-                    case "partitions" ->
-                        settings.setPartitionCount(input.readOptionalInteger(1, clusterPartitionCount, 0));
-                    case "analyzer" ->
-                        settings.setIsAnalyzerOmitted(input.isNull()).setAnalyzer(readAnalyzer(input));
-                    case "vector_dimensions" ->
-                        settings.setVectorDimensionCount(
-                                input.readOptionalInteger(1, Limits.MAX_VECTOR_DIMENSION_COUNT, 0));
-                    default -> throw input.refuseField("partitions, analyzer or vector_dimensions");
-                }
+                readSetting(input, name, settings, clusterPartitionCount, "");
             }
             return settings.build();
         });
+    }
+
+    static CreateCollection.Builder createDefaultSettings(String collectionName) {
+        return CreateCollection.newBuilder()
+                .setName(collectionName)
+                .setAnalyzer(AnalyzerKind.MULTILINGUAL)
+                .setIsAnalyzerOmitted(true);
+    }
+
+    /** @param otherFieldNames precedes the names of the settings in the refusal of an unknown field */
+    static void readSetting(
+            JsonInput input,
+            String name,
+            CreateCollection.Builder settings,
+            int clusterPartitionCount,
+            String otherFieldNames) {
+        switch (name) {
+            case "partitions" -> settings.setPartitionCount(input.readOptionalInteger(1, clusterPartitionCount, 0));
+            case "analyzer" -> settings.setIsAnalyzerOmitted(input.isNull()).setAnalyzer(readAnalyzer(input));
+            case "vector_dimensions" ->
+                settings.setVectorDimensionCount(input.readOptionalInteger(1, Limits.MAX_VECTOR_DIMENSION_COUNT, 0));
+            default -> throw input.refuseField(otherFieldNames + "partitions, analyzer or vector_dimensions");
+        }
     }
 
     public static boolean parseIndexingPaused(byte[] body) {

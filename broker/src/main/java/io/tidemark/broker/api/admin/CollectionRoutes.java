@@ -1,6 +1,7 @@
 package io.tidemark.broker.api.admin;
 
 import io.helidon.http.Method;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.Collection;
@@ -45,7 +46,7 @@ public record CollectionRoutes(ClusterView view, CollectionService collections, 
     }
 
     private JsonBody createCollection(Exchange exchange) {
-        String name = exchange.getCollectionName();
+        String name = Exchange.checkCollectionName(exchange.pathParameter());
         CreateCollection settings =
                 AdminParser.parseCollectionSettings(name, exchange.readBody(), view.getPartitionCount());
         return Responses.describeCollection(collections.createCollection(settings, exchange.createDefaultDeadline()));
@@ -62,13 +63,22 @@ public record CollectionRoutes(ClusterView view, CollectionService collections, 
     private JsonBody dropCollection(Exchange exchange) {
         String name = exchange.getCollectionName();
         Deadline deadline = exchange.createDefaultDeadline();
-        Collection collection = collections.getCurrentCollection(name, deadline);
-        JsonBody description = describeBeforeDrop(collection);
-        long droppedTs = collections.dropCollection(collection, deadline);
-        return json -> {
-            description.writeFields(json);
-            json.writeNumberProperty("dropped_ts", droppedTs);
-        };
+        while (true) {
+            Collection collection = collections.getCurrentCollection(name, deadline);
+            JsonBody description = describeBeforeDrop(collection);
+            try {
+                long droppedTs = collections.dropCollection(collection, deadline);
+                return json -> {
+                    description.writeFields(json);
+                    json.writeNumberProperty("dropped_ts", droppedTs);
+                };
+            } catch (TidemarkException e) {
+                // A replacement may have taken the name since the lookup.
+                if (e.getCode() != ErrorCode.COLLECTION_NOT_FOUND) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private JsonBody describeBeforeDrop(Collection collection) {

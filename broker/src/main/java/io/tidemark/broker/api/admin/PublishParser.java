@@ -1,0 +1,73 @@
+package io.tidemark.broker.api.admin;
+
+import io.tidemark.api.proto.CreateCollection;
+import io.tidemark.broker.json.JsonInput;
+import java.time.Duration;
+
+/** Parses the requests that create, renew and publish a hidden collection. */
+public final class PublishParser {
+    private static final long DEFAULT_TTL_MS = Duration.ofMinutes(10).toMillis();
+    private static final long MAX_TTL_MS = Duration.ofDays(1).toMillis();
+    private static final int MAX_ORIGIN_BYTES = 256;
+
+    private PublishParser() {}
+
+    public static CreateCollection parseHiddenCollection(String hiddenName, byte[] body, int clusterPartitionCount) {
+        return JsonInput.parseOptionalBody(body, input -> {
+            CreateCollection.Builder command =
+                    AdminParser.createDefaultSettings(hiddenName).setTtlMs(DEFAULT_TTL_MS);
+            for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+                switch (name) {
+                    case "ttl_ms" -> command.setTtlMs(readTtlMs(input));
+                    case "origin" -> command.setOrigin(input.isNull() ? "" : input.readString());
+                    default -> AdminParser.readSetting(input, name, command, clusterPartitionCount, "ttl_ms, origin, ");
+                }
+            }
+            int originBytes = command.getOriginBytes().size();
+            if (originBytes > MAX_ORIGIN_BYTES) {
+                throw JsonInput.createFailure(
+                        "'origin' must have at most " + MAX_ORIGIN_BYTES + " bytes, but has " + originBytes);
+            }
+            return command.build();
+        });
+    }
+
+    /** Returns {@code ttl_ms}. */
+    public static long parseRenewal(byte[] body) {
+        return JsonInput.parseOptionalBody(body, input -> {
+            long ttlMs = DEFAULT_TTL_MS;
+            for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+                if (!name.equals("ttl_ms")) {
+                    throw input.refuseField("ttl_ms");
+                }
+                ttlMs = readTtlMs(input);
+            }
+            return ttlMs;
+        });
+    }
+
+    public static Replacement parseReplacement(byte[] body) {
+        return JsonInput.parseOptionalBody(body, input -> {
+            String sourceName = null;
+            boolean dropsPredecessor = true;
+            for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+                switch (name) {
+                    case "source" -> sourceName = input.readString();
+                    case "if_absent" -> dropsPredecessor = input.isNull() || !input.readBoolean();
+                    default -> throw input.refuseField("source or if_absent");
+                }
+            }
+            if (sourceName == null) {
+                throw JsonInput.createFailure(
+                        "'source' is required; pass the name of the collection that takes this name");
+            }
+            return new Replacement(sourceName, dropsPredecessor);
+        });
+    }
+
+    private static long readTtlMs(JsonInput input) {
+        return input.readOptionalLong(1, MAX_TTL_MS).orElse(DEFAULT_TTL_MS);
+    }
+
+    public record Replacement(String sourceName, boolean dropsPredecessor) {}
+}

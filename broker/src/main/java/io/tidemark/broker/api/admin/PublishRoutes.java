@@ -1,0 +1,63 @@
+package io.tidemark.broker.api.admin;
+
+import io.helidon.http.Method;
+import io.tidemark.api.CollectionNames;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.CreateCollection;
+import io.tidemark.broker.catalog.CollectionService;
+import io.tidemark.broker.http.Exchange;
+import io.tidemark.broker.http.JsonRoute;
+import io.tidemark.broker.json.JsonBody;
+import io.tidemark.broker.json.Responses;
+import io.tidemark.broker.search.ReadOpener;
+import io.tidemark.query.Deadline;
+import java.util.List;
+
+/** Builds a collection under a hidden name, and publishes it. See {@code journal/publish-at-one-timestamp.md}. */
+public record PublishRoutes(ClusterView view, CollectionService collections, ReadOpener opener) {
+    public List<JsonRoute> listRoutes() {
+        String path = "/v1/collections/*";
+        return List.of(
+                new JsonRoute(Method.POST, path + "/hidden", "create_hidden_collection", this::createHiddenCollection),
+                new JsonRoute(Method.POST, path + "/renew", "renew_hidden_collection", this::renewHiddenCollection),
+                new JsonRoute(Method.POST, path + "/replace", "replace_collection", this::replaceCollection));
+    }
+
+    private JsonBody createHiddenCollection(Exchange exchange) {
+        String name = CollectionNames.createHiddenName(Exchange.checkCollectionName(exchange.pathParameter()));
+        CreateCollection command =
+                PublishParser.parseHiddenCollection(name, exchange.readBody(), view.getPartitionCount());
+        return Responses.describeCollection(collections.createCollection(command, exchange.createDefaultDeadline()));
+    }
+
+    private JsonBody renewHiddenCollection(Exchange exchange) {
+        String name = exchange.getCollectionName();
+        long ttlMs = PublishParser.parseRenewal(exchange.readBody());
+        return Responses.describeCollection(collections.renewCollection(name, ttlMs, exchange.createDefaultDeadline()));
+    }
+
+    private JsonBody replaceCollection(Exchange exchange) {
+        String name = Exchange.checkCollectionName(exchange.pathParameter());
+        PublishParser.Replacement request = PublishParser.parseReplacement(exchange.readBody());
+        String sourceName = Exchange.checkHiddenOrVisibleName(request.sourceName());
+        exchange.checkCollectionAccess(sourceName);
+        Deadline deadline = exchange.createDefaultDeadline();
+        try {
+            Collection source = collections.getCurrentCollection(sourceName, deadline);
+            // Otherwise the searches of the name would wait for the readers to index the source's last writes.
+            opener.awaitIndexed(source, deadline);
+            return Responses.describeCollection(
+                    collections.publishCollection(source, name, request.dropsPredecessor(), deadline));
+        } catch (TidemarkException e) {
+            // An earlier attempt, whose response was lost, may have published the source.
+            Collection published = collections.findPublished(name, sourceName);
+            if (published == null || e.getCode() != ErrorCode.COLLECTION_NOT_FOUND) {
+                throw e;
+            }
+            return Responses.describeCollection(published);
+        }
+    }
+}

@@ -30,6 +30,7 @@ tests:
       - { series: "tidemark_disk_size_bytes", values: 100x90 }
       - { series: "tidemark_gc_failing_steps", values: 0+0x90 }
       - { series: "tidemark_gc_horizon_age_seconds", values: 300x90 }
+      - { series: "tidemark_backup_age_seconds", values: 86400x90 }
       - { series: "tidemark_certificate_expiry_timestamp_seconds", values: 60000000x90 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 80m, exp_samples: [] }
@@ -60,9 +61,10 @@ tests:
       - { series: "tidemark_disk_size_bytes", values: 100x90 }
       - { series: "tidemark_gc_failing_steps", values: 1x90 }
       - { series: "tidemark_gc_horizon_age_seconds", values: 30000x90 }
+      - { series: "tidemark_backup_age_seconds", values: 100000x90 }
       - { series: "tidemark_erasure_overdue", values: 1x90 }
       - { series: "tidemark_certificate_expiry_timestamp_seconds", values: 86400x90 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 80m
-        exp_samples: [{ labels: "{}", value: 20 }]
+        exp_samples: [{ labels: "{}", value: 21 }]

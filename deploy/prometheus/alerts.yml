@@ -149,6 +149,13 @@ groups:
         annotations:
           summary: "Deleted data may be older than max_erasure_delay; the status names the cause."
 
+      - alert: TidemarkBackupOld
+        expr: max by (job) (tidemark_backup_age_seconds) > 25 * 3600
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "No backup has the writes of the last 25 hours; check the job that runs `tidemark backup`."
+
       - alert: TidemarkCertificateExpiring
         expr: tidemark_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

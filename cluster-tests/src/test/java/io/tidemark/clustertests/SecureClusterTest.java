@@ -96,6 +96,8 @@ class SecureClusterTest {
             HEAD   | /metrics                         | root monitor read-all
             GET    | /v1/status                       | root monitor read-all
             POST   | /v1/admin/indexing               | root
+            POST   | /v1/admin/flush                  | root
+            POST   | /v1/admin/backups                | root
             POST   | /v1/admin/drain                  | root
             POST   | /v1/admin/replicas               | root
             POST   | /v1/admin/log-shards             | root

@@ -74,6 +74,11 @@ final class ClusterMetrics {
         addStorage(samples, new StorageStatus(status));
         samples.addValue("tidemark.pins", status.getPinsCount());
         samples.addValue("tidemark.erasure.overdue", status.hasOverdueErasure() ? 1 : 0);
+        samples.addValue(
+                "tidemark.backup.age.seconds",
+                status.getLastBackupTs() == 0
+                        ? Double.POSITIVE_INFINITY
+                        : (status.getLatestTs() - status.getLastBackupTs()) / 1e6);
         samples.addValue("tidemark.indexing.paused", view.isIndexingPaused() ? 1 : 0);
         samples.addValue("tidemark.under.replicated.partitions", summary.countUnderReplicatedPartitions());
         RaftGroupsResponse groups = new RaftGroupsResponse(status);
@@ -130,7 +135,7 @@ final class ClusterMetrics {
     }
 
     private record Samples(Map<String, List<MultiGauge.Row<?>>> rowsByName) {
-        void addValue(String name, long value, String... labels) {
+        void addValue(String name, Number value, String... labels) {
             rowsByName.computeIfAbsent(name, key -> new ArrayList<>()).add(MultiGauge.Row.of(Tags.of(labels), value));
         }
     }

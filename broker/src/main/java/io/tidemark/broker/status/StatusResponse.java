@@ -74,6 +74,7 @@ public final class StatusResponse implements JsonBody {
         json.writeNumberProperty("resumed_ts", Epochs.findLastSkipEndTs(view.getEpochHistory()));
         json.writeNumberProperty("erased_through_ts", status.getErasedThroughTs());
         Responses.writeBlockers(json, "overdue_erasure_blockers", status.getOverdueErasure());
+        json.writeNumberProperty("last_backup_ts", status.getLastBackupTs());
         json.writeNumberProperty("manifest_version", status.getManifestVersion());
         json.writeNumberProperty(
                 "delta_row_count", Arrays.stream(deltaRowCounts).sum());

@@ -258,6 +258,18 @@ public final class TidemarkClient implements AutoCloseable {
         return executeRepeatable("GET", "/v1/admin/purges/" + purgeTs, null, PurgeStatus.class);
     }
 
+    /** Starts a flush of every partition through the returned timestamp, which follows all acknowledged writes. */
+    public long requestFlush() {
+        return executeRepeatable("POST", "/v1/admin/flush", Map.of(), JsonNode.class)
+                .required("flush_ts")
+                .asLong();
+    }
+
+    /** Records a finished backup for the cluster's status and metrics. */
+    public void reportBackup(long snapshotTs) {
+        executeRepeatable("POST", "/v1/admin/backups", Map.of("snapshot_ts", snapshotTs), JsonNode.class);
+    }
+
     /** Pauses or resumes flushes and merges. */
     public void setIndexingPaused(boolean paused) {
         executeRepeatable("POST", "/v1/admin/indexing", Map.of("paused", paused), JsonNode.class);

@@ -118,6 +118,8 @@ class OpenApiTest {
                 "");
         JsonNode status = callOperation("status", "", "");
         String reader = status.at("/partitions/0/keyword_readers/0").asString();
+        callOperation("request_flush", "", "");
+        callOperation("report_backup", "", "{'snapshot_ts': " + commitTs + "}");
         callOperation("set_indexing", "", "{'paused': false}");
         callOperation("drain_node", "", "{'node': '" + reader + "', 'draining': false}");
         callOperation("list_losses", "", "");

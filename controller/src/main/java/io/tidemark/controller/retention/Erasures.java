@@ -265,7 +265,8 @@ public final class Erasures {
         requireFlush(erasure.getTs());
     }
 
-    private void requireFlush(long ts) {
+    /** Makes the indexers flush every partition through {@code ts} at once. */
+    public void requireFlush(long ts) {
         plan.setFlushTs(Math.max(plan.getFlushTs(), ts));
         hasPlanChanged = true;
     }

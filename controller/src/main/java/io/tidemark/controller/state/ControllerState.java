@@ -71,6 +71,7 @@ public final class ControllerState {
     private Placement placement;
     private Topology topology;
     private boolean isIndexingPaused;
+    private long lastBackupTs;
 
     /** The effect of one entry. {@code replies} has one element for each of its commands. */
     public record Transition(ViewUpdate changes, List<Reply> replies) {}
@@ -95,6 +96,7 @@ public final class ControllerState {
         placement = view.getPlacement();
         topology = snapshot.getTopology();
         isIndexingPaused = view.getIsIndexingPaused();
+        lastBackupTs = snapshot.getLastBackupTs();
     }
 
     public static ControllerState createCluster(Genesis genesis) {
@@ -171,6 +173,7 @@ public final class ControllerState {
                 .setFormatVersion(StoredFormat.VERSION)
                 .setView(buildFullView(0))
                 .setTopology(topology)
+                .setLastBackupTs(lastBackupTs)
                 .setMergeCount(manifests.getMergeCount());
         catalog.writeSnapshot(snapshot);
         cutLog.writeSnapshot(snapshot);
@@ -221,6 +224,7 @@ public final class ControllerState {
                 .setSegmentCount(manifests.listSegmentNames().size())
                 .setMergeCount(manifests.getMergeCount())
                 .setDeletedFileCount(ledger.getDeletedFileCount())
+                .setLastBackupTs(lastBackupTs)
                 .addAllNodes(nodes)
                 .setTopology(resolveTopology(settings))
                 .addAllPins(retention.listPins())
@@ -324,6 +328,8 @@ public final class ControllerState {
                         .forEach(result::setCollection);
             }
             case SET_INDEXING_PAUSED -> isIndexingPaused = command.getSetIndexingPaused();
+            case REQUEST_FLUSH -> erasures.requireFlush(ts);
+            case REPORT_BACKUP -> recordBackup(command.getReportBackup(), ts);
             case BIND_OBJECT_STORE -> {
                 result.setObjectStore(ledger.bindObjectStore(command.getBindObjectStore()));
                 changes.setObjectStore(result.getObjectStore());
@@ -359,6 +365,14 @@ public final class ControllerState {
                 throw new TidemarkException(ErrorCode.INVALID_REQUEST, "The command's kind is missing or unknown");
         }
         return result.build();
+    }
+
+    private void recordBackup(long snapshotTs, long ts) {
+        if (snapshotTs > ts) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST, "snapshot_ts " + snapshotTs + " is above the latest timestamp, " + ts);
+        }
+        lastBackupTs = Math.max(lastBackupTs, snapshotTs);
     }
 
     private void expireState(Entry entry, long ts, ViewUpdate.Builder changes) {

@@ -72,6 +72,19 @@ class ErasuresTest {
     }
 
     @Test
+    void aBackupRequestsAFlushAndRecordsItsSnapshot() {
+        long flushTs = executeCommand(Command.newBuilder().setRequestFlush(true).build())
+                .getCommandResult()
+                .getTs();
+        assertThat(getPlan().getFlushTs()).isEqualTo(flushTs);
+
+        for (long snapshotTs : List.of(flushTs, flushTs - 1, Long.MAX_VALUE)) {
+            executeCommand(Command.newBuilder().setReportBackup(snapshotTs).build());
+            assertThat(getStatus().getLastBackupTs()).isEqualTo(flushTs);
+        }
+    }
+
+    @Test
     void purgeOfADroppedCollectionWaitsForEachLocation() {
         appendLogEntry(100);
         flushPartitions(createSegment("a1-old"));

@@ -110,15 +110,21 @@ public final class Broker implements AutoCloseable {
                 () -> Math.max(rounds.getSearchCount(Lane.KEYWORD), rounds.getSearchCount(Lane.VECTOR)),
                 Ticker.systemTicker());
         controller.addReportContributor(clientSearchRate::fillReport);
+        RoundCounters warmUpRounds = new RoundCounters();
+        SearchService warmUpSearches = new SearchService(
+                view,
+                new ReadOpener(view, collections, selector, admission, tree, warmUpRounds, metrics.getStageListener()),
+                freshness,
+                config.settings().snapshotRetention());
         WarmUp warmUp = new WarmUp(
                 controller,
-                rounds,
+                () -> rounds.getSearchCount(Lane.KEYWORD) + warmUpRounds.getSearchCount(Lane.KEYWORD),
                 clientSearchRate,
                 documents,
                 scheduler::isShutdown,
                 () -> new PrivateListener(
                         credentials,
-                        listCollectionRoutes(view, collections, emptyWrites, searches, documents),
+                        listCollectionRoutes(view, collections, emptyWrites, warmUpSearches, documents),
                         new BrokerMetrics(controller, tree, rounds, admission, freshness, credentials)));
         ReadPathWarmUp readPathWarmUp = new ReadPathWarmUp(
                 emptySearchCount, readers, () -> startEmptyListener(controller, credentials, selector, emptyWrites));

@@ -3,7 +3,9 @@ package io.tidemark.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.SegmentInfo;
@@ -16,10 +18,9 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class WarmUpTest extends BrokerFixture {
-    @Test
-    void searchesForStoredWordsAndChangesNoDocument() throws IOException {
+    /** Returns the only stored document. */
+    private Operation startWarmUp() throws IOException {
         writeDocuments(List.of(Map.of("id", "t-1", "text", "kettle", "attributes", Map.of("priority", 3))));
-        int changeCount = log.changes.size();
         Operation upsert = log.changes.getLast().record().getOperations(0);
         ReaderResponse.Builder page = ReaderResponse.newBuilder();
         page.getDocumentsBuilder()
@@ -40,13 +41,56 @@ final class WarmUpTest extends BrokerFixture {
         restartBroker();
         controller.assignments = assignments;
 
-        AWAIT.until(() -> log.changes.size() > changeCount);
+        AWAIT.until(() -> log.changes.size() > 1);
+        return upsert;
+    }
+
+    @Test
+    void endsWhenClientsSearch() throws IOException {
+        startWarmUp();
+        String batch =
+                ("{\"path\": \"" + TICKETS + "/search\"}\n{\"query\": \"client\", \"timeout_ms\": 30000}\n").repeat(30);
+
+        AWAIT.until(() -> {
+            assertThat(sendRequest("POST", "/v1/batch", batch).status()).isEqualTo(200);
+            return sendRequest("GET", "/readyz", null).status() == 200;
+        });
+
+        assertWarmUpEndedEarly();
+    }
+
+    @Test
+    void endsWhenAnotherBrokersClientsSearch() throws IOException {
+        startWarmUp();
+
+        controller.nodes = List.of(ClusterStatus.Node.newBuilder()
+                .setIsAlive(true)
+                .setReport(NodeReport.newBuilder().setClientSearchRate(500))
+                .build());
+
+        AWAIT.until(() -> sendRequest("GET", "/readyz", null).status() == 200);
+        assertWarmUpEndedEarly();
+    }
+
+    private void assertWarmUpEndedEarly() {
+        // A complete warm-up, with the clients' searches, has 16,000.
+        assertThat(keywordReaders.stream()
+                        .flatMap(reader -> reader.requests.stream())
+                        .filter(query -> query.request().hasKeyword())
+                        .count())
+                .isLessThan(8_000);
+    }
+
+    @Test
+    void searchesForStoredWordsAndChangesNoDocument() throws IOException {
+        Operation upsert = startWarmUp();
+
         AWAIT.until(() -> keywordReaders.stream()
                 .flatMap(reader -> reader.requests.stream())
                 .map(query -> query.request().getKeyword())
                 .anyMatch(
                         keyword -> keyword.hasFilter() && keyword.getTermsList().contains(upsert.getText())));
-        assertThat(log.changes.stream().skip(changeCount))
+        assertThat(log.changes.stream().skip(1))
                 .allMatch(change -> change.record().equals(WriteRecord.getDefaultInstance()));
         assertThat(sendRequest("GET", "/metrics", null).raw().body())
                 .contains("tidemark_request_duration_seconds_count{operation=\"write\"} 0\n");

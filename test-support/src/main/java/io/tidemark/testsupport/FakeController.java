@@ -46,6 +46,7 @@ public class FakeController implements ControllerClient, ClusterView {
     public final AtomicInteger lostReplyCount = new AtomicInteger();
 
     public volatile List<Assignment> assignments = List.of();
+    public volatile List<ClusterStatus.Node> nodes = List.of();
     public volatile long gcHorizonTs;
     public volatile boolean isIndexingPaused;
     public volatile boolean isControllerMemoryLow;
@@ -287,6 +288,7 @@ public class FakeController implements ControllerClient, ClusterView {
         return CompletableFuture.completedFuture(ClusterStatus.newBuilder()
                 .setLatestTs(getLatestCut().getTs())
                 .addAllPins(pins.values())
+                .addAllNodes(nodes)
                 .build());
     }
 

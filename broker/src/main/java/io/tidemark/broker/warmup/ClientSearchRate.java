@@ -6,7 +6,7 @@ import io.tidemark.api.proto.NodeReport;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
-/** Reports this broker's load, by which the other brokers limit their {@link WarmUp}. Thread-safe. */
+/** The searches a second of this broker's clients, to which each broker's {@link WarmUp} yields. Thread-safe. */
 public final class ClientSearchRate {
     private static final Duration MIN_SAMPLE_DURATION = Duration.ofSeconds(1);
 
@@ -22,23 +22,19 @@ public final class ClientSearchRate {
         sampleTime = Stopwatch.createStarted(ticker);
     }
 
-    public synchronized void fillReport(NodeReport.Builder report) {
+    public void fillReport(NodeReport.Builder report) {
+        report.setClientSearchRate(sampleRate());
+    }
+
+    /** The count of the unfinished sample is a lower bound of its rate, so a rise shows at once. */
+    synchronized float sampleRate() {
         Duration duration = sampleTime.elapsed();
+        long searchCount = searchCountSupplier.getAsLong();
         if (duration.compareTo(MIN_SAMPLE_DURATION) >= 0) {
-            rate = 1000f * (searchCountSupplier.getAsLong() - sampleStartCount) / duration.toMillis();
-            startSample();
+            rate = 1000f * (searchCount - sampleStartCount) / duration.toMillis();
+            sampleStartCount = searchCount;
+            sampleTime.reset().start();
         }
-        report.setClientSearchRate(rate);
-    }
-
-    /** Reports 0 until {@link #startSample}, because the count includes the searches of a warm-up. */
-    synchronized void stopSampling() {
-        sampleTime.reset();
-        rate = 0;
-    }
-
-    synchronized void startSample() {
-        sampleStartCount = searchCountSupplier.getAsLong();
-        sampleTime.reset().start();
+        return Math.max(rate, (float) (searchCount - sampleStartCount));
     }
 }

@@ -8,14 +8,13 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.SearchRates;
 import io.tidemark.api.proto.Collection;
-import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.http.PrivateListener;
 import io.tidemark.broker.search.DocumentService;
-import io.tidemark.broker.search.RoundCounters;
 import io.tidemark.broker.search.ScanRequest;
 import io.tidemark.broker.snapshot.SnapshotRequest;
 import io.tidemark.broker.warmup.WarmUpClient.Sample;
@@ -28,10 +27,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -41,11 +44,15 @@ import org.slf4j.LoggerFactory;
  * Sends this broker searches for the words of the cluster's own documents, which also warms up the readers, and writes
  * without effect, which also warms up the log.
  *
+ * <p>It ends once clients keep this broker busy. If it began on an idle cluster, and so has no rate limit, it also ends once
+ * they keep the cluster busy.
+ *
+ * @param searchCount counts this broker's keyword searches, of both the clients and the warm-up
  * @param listenerFactory starts a listener whose writes go to an {@link EmptyRecordLog}
  */
 public record WarmUp(
         ControllerClient controller,
-        RoundCounters rounds,
+        LongSupplier searchCount,
         ClientSearchRate clientSearchRate,
         DocumentService documents,
         BooleanSupplier isCancelled,
@@ -65,6 +72,7 @@ public record WarmUp(
     private static final int MAX_SAMPLE_BYTES = 32 << 10;
     private static final int SETUP_TIMEOUT_MS = 10_000;
     private static final Duration FAILURE_BACKOFF = Duration.ofMillis(200);
+    private static final Duration LOAD_POLL_INTERVAL = Duration.ofMillis(250);
 
     private interface Request {
         void sendRequest() throws IOException;
@@ -75,7 +83,7 @@ public record WarmUp(
     }
 
     private boolean hasEnoughSearches() {
-        return rounds.getSearchCount(Lane.KEYWORD) >= SEARCH_COUNT;
+        return searchCount.getAsLong() >= SEARCH_COUNT;
     }
 
     private static long countRows(ClusterView view) {
@@ -92,14 +100,18 @@ public record WarmUp(
 
     private void runWarmUp() {
         Stopwatch stopwatch = Stopwatch.createStarted();
+        AtomicBoolean isStopped = new AtomicBoolean();
         try {
-            WarmUpLimits limits =
-                    WarmUpLimits.fromStatus(controller.getStatus().get(SETUP_TIMEOUT_MS, TimeUnit.MILLISECONDS));
-            clientSearchRate.stopSampling();
-            BooleanSupplier isDone = () -> hasEnoughSearches()
+            WarmUpLimits limits = fetchLimits();
+            BooleanSupplier isDone = () -> isStopped.get()
+                    || clientSearchRate.sampleRate() >= SearchRates.MIN_BUSY_RATE
+                    || hasEnoughSearches()
                     || stopwatch.elapsed().compareTo(limits.maxDuration()) > 0
                     || isCancelled.getAsBoolean();
-            List<Sample> samples = readSamples();
+            if (limits.equals(WarmUpLimits.IDLE_CLUSTER)) {
+                Thread.startVirtualThread(() -> stopOnClusterLoad(isStopped));
+            }
+            List<Sample> samples = isDone.getAsBoolean() ? List.of() : readSamples();
             if (samples.isEmpty()) {
                 return;
             }
@@ -108,14 +120,30 @@ public record WarmUp(
                         new WarmUpClient(listener, samples), RateLimiter.create(limits.maxSearchRate()), isDone);
                 LOGGER.info(
                         "Warmed up with {} searches in {}; {} requests failed",
-                        rounds.getSearchCount(Lane.KEYWORD),
+                        searchCount.getAsLong(),
                         stopwatch,
                         failureCount);
             }
         } catch (Exception failure) {
             LOGGER.warn("The warm-up failed; the first requests will be slow", failure);
         } finally {
-            clientSearchRate.startSample();
+            isStopped.set(true);
+        }
+    }
+
+    private WarmUpLimits fetchLimits() throws InterruptedException, ExecutionException, TimeoutException {
+        return WarmUpLimits.fromStatus(controller.getStatus().get(SETUP_TIMEOUT_MS, TimeUnit.MILLISECONDS));
+    }
+
+    private void stopOnClusterLoad(AtomicBoolean isStopped) {
+        try {
+            do {
+                Thread.sleep(LOAD_POLL_INTERVAL);
+            } while (!isStopped.get() && fetchLimits().equals(WarmUpLimits.IDLE_CLUSTER));
+        } catch (InterruptedException | ExecutionException | TimeoutException failure) {
+            LOGGER.info("The warm-up ends, because the cluster's load is unknown: {}", failure.toString());
+        } finally {
+            isStopped.set(true);
         }
     }
 

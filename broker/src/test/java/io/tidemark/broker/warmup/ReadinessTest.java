@@ -96,7 +96,7 @@ final class ReadinessTest {
     }
 
     @Test
-    void reportsTheSearchesOfClientsButNotThoseOfAWarmUp() {
+    void reportsARiseOfTheClientsRateAtOnce() {
         AtomicLong searchCount = new AtomicLong();
         ClientSearchRate rate = new ClientSearchRate(searchCount::get, ticker);
         LongToDoubleFunction measureRate = newSearchCount -> {
@@ -108,11 +108,10 @@ final class ReadinessTest {
         };
         assertThat(measureRate.applyAsDouble(600)).isEqualTo(300);
 
-        rate.stopSampling();
-        assertThat(measureRate.applyAsDouble(16_000)).isZero();
+        assertThat(measureRate.applyAsDouble(4)).isEqualTo(2);
 
-        rate.startSample();
-        assertThat(measureRate.applyAsDouble(40)).isEqualTo(20);
+        searchCount.addAndGet(40);
+        assertThat(rate.sampleRate()).isEqualTo(40);
     }
 
     private void checkCluster() {

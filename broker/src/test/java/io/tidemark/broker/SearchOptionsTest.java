@@ -51,14 +51,17 @@ class SearchOptionsTest extends BrokerFixture {
     }
 
     @Test
-    void removesVectorHitsThatViolateAnExclusionAfterRanking() {
+    void removesVectorHitsThatViolateAnExclusionBeforeRanking() {
         long commitTs = writeDocuments(List.of(
                 Map.of("id", "a", "text", "the longest spam offer"), Map.of("id", "b", "text", "offer of spam")));
         ByteString matchingId = ByteString.copyFromUtf8("b");
         keywordReaders.forEach(reader -> reader.interceptor = (query, response) ->
                 query.request().getKeyword().getCandidateIdsList().contains(matchingId)
                         ? ReaderResponse.newBuilder()
-                                .setHits(Hits.newBuilder().addIds(matchingId))
+                                .setHits(Hits.newBuilder()
+                                        .addIds(matchingId)
+                                        .addScores(0)
+                                        .addCommitTimestamps(commitTs))
                                 .build()
                         : response);
 
@@ -68,7 +71,7 @@ class SearchOptionsTest extends BrokerFixture {
                 .get("hits");
 
         assertThat(hits.findValuesAsString("id")).containsExactly("b");
-        assertThat(hits.get(0).at("/vector/rank").asInt()).isEqualTo(2);
+        assertThat(hits.get(0).at("/vector/rank").asInt()).isEqualTo(1);
     }
 
     @Test

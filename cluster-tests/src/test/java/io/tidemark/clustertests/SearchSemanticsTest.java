@@ -8,6 +8,7 @@ import com.google.common.collect.ObjectArrays;
 import io.tidemark.api.Limits;
 import io.tidemark.api.SortKey;
 import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.client.Analyzer;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
@@ -23,10 +24,13 @@ import io.tidemark.client.Sort;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.verifier.reference.ReferenceCollection;
+import io.tidemark.verifier.reference.ResponseChecker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -102,7 +106,7 @@ class SearchSemanticsTest {
 
         assertThat(listIds(sendSearch(prefix))).contains("partial", "long0", "long1");
         assertThat(listIds(sendSearch(prefix.withMatch(MatchMode.ALL))))
-                .containsExactly("short0", "short1", "short2", "long0", "long1");
+                .containsExactly("short0", "short1", "short2", "long0", "long1", "long2");
         SearchResponse everyMatch = sendSearch(
                 SearchRequest.of("broken kettle").withMatch(MatchMode.ALL).withRankWindow(6));
         assertThat(listIds(everyMatch)).hasSize(6).doesNotContain("partial");
@@ -143,15 +147,69 @@ class SearchSemanticsTest {
         }
     }
 
-    @Test
-    void reportsAnExhaustedVectorWindowUnderMatchAll() {
-        writeDocuments(List.of(new Document("a", "broken kettle"), new Document("b", "toaster")));
+    @ParameterizedTest
+    @CsvSource({"ALL, broken kettle", "ANY, \"broken kettle\"", "ANY, lid -toaster"})
+    void onlyDocumentsThatSatisfyTheConditionsExhaustAWindow(MatchMode match, String query) {
+        SearchRequest request = SearchRequest.of(query)
+                .withMatch(match)
+                .withPhrases(true)
+                .withExclusions(true)
+                .withRankWindow(1);
 
-        assertThat(sendSearch(SearchRequest.of("broken kettle")
-                                .withMatch(MatchMode.ALL)
-                                .withRankWindow(1))
-                        .windowExhausted())
-                .isTrue();
+        writeDocuments(List.of(new Document("a", "broken kettle"), new Document("b", "toaster")));
+        assertThat(sendSearch(request).windowExhausted()).isFalse();
+        writeDocuments(List.of(new Document("c", "broken kettle")));
+        assertThat(sendSearch(request).windowExhausted()).isTrue();
+    }
+
+    /** The nearest 4,000 vectors belong to documents that violate each condition. */
+    @Test
+    void vectorWindowHoldsTheNearestDocumentsThatSatisfyTheConditions() {
+        collection += "-vectors";
+        client.createCollection(collection, CollectionSettings.DEFAULT.withVectorDimensions(2));
+        Random random = new Random(1);
+        List<Document> documents = IntStream.range(0, 6_000)
+                .mapToObj(index -> new Document(
+                                "t" + index,
+                                (index < 4_000 ? "Android" : index % 70 == 0 ? "old iPhone" : "iPhone")
+                                        + " app freezes",
+                                Map.of("open", random.nextBoolean()))
+                        .withVector(
+                                index % 11 == 0
+                                        ? null
+                                        : DenseVector.of(1, (index < 4_000 ? 0 : 1) + random.nextInt(500) / 500f)))
+                .toList();
+        ReferenceCollection reference = new ReferenceCollection(Analyzer.MULTILINGUAL);
+        reference.applyWrite(writeDocuments(documents), WriteRequest.ofUpserts(documents));
+
+        Map.of(
+                        "hang -android", MatchMode.ANY,
+                        "-\"android app\"", MatchMode.FILTER,
+                        "\"iphone app\"", MatchMode.ANY,
+                        "\"old iphone\"", MatchMode.ANY,
+                        "freezes iph", MatchMode.ALL)
+                .forEach((query, match) -> {
+                    for (Filter filter : Arrays.asList(null, new Filter.Equal("open", true))) {
+                        SearchRequest request = SearchRequest.of(query)
+                                .withMatch(match)
+                                .withPhrases(true)
+                                .withExclusions(true)
+                                .withPrefix(true)
+                                .withFilter(filter)
+                                .withVector(DenseVector.of(1, 0))
+                                .withRankWindow(40)
+                                .withLimit(30)
+                                .withExact(true);
+                        List<SearchResponse> pages = listPages(request);
+                        assertThat(pages.getFirst().hits())
+                                .as(query)
+                                .anyMatch(hit ->
+                                        hit.vector() != null && hit.vector().rank() == 1);
+                        assertThat(ResponseChecker.checkPages(reference, request, pages))
+                                .as(query)
+                                .isEmpty();
+                    }
+                });
     }
 
     @Test
@@ -341,14 +399,17 @@ class SearchSemanticsTest {
     }
 
     private List<String> listAllIds(SearchRequest request) {
-        List<String> ids = new ArrayList<>();
-        String cursor = null;
-        do {
-            SearchResponse page = sendSearch(request.withCursor(cursor));
-            ids.addAll(listIds(page));
-            cursor = page.nextCursor();
-        } while (cursor != null);
-        return ids;
+        return listPages(request).stream()
+                .flatMap(page -> listIds(page).stream())
+                .toList();
+    }
+
+    private List<SearchResponse> listPages(SearchRequest request) {
+        List<SearchResponse> pages = new ArrayList<>(List.of(sendSearch(request)));
+        while (pages.getLast().nextCursor() != null) {
+            pages.add(sendSearch(request.withCursor(pages.getLast().nextCursor())));
+        }
+        return pages;
     }
 
     private static List<String> listIds(SearchResponse response) {

@@ -40,6 +40,14 @@ public record ParsedQuery(
         return !terms.isEmpty() || getMatch() == Match.FILTER;
     }
 
+    /** Returns true if a phrase, an exclusion or {@code "match": "all"} also restricts a hybrid search's vector lane. */
+    public boolean restrictsVectorLane() {
+        return conditions != null
+                && canMatchKeywords()
+                && (conditions.getMatch() == Match.ALL
+                        || conditions.getRequiredPhrasesCount() + conditions.getExcludedPhrasesCount() > 0);
+    }
+
     public boolean hasPrefix() {
         return conditions != null && !conditions.getPrefix().isEmpty();
     }

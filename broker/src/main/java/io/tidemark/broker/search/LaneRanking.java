@@ -88,6 +88,10 @@ final class LaneRanking {
         return continuation.get();
     }
 
+    VectorRequest getVectorRequest() {
+        return query.getVector();
+    }
+
     /** A query that cannot match needs a round only for its field probes. */
     private Supplier<Result> startFieldProbes() {
         PendingQuery probes = query.getFieldProbesCount() == 0

@@ -1,6 +1,5 @@
 package io.tidemark.broker.search;
 
-import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.SortKey;
 import io.tidemark.api.TidemarkException;
@@ -10,8 +9,6 @@ import io.tidemark.api.proto.Statistics;
 import io.tidemark.query.merge.LaneHit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,27 +69,9 @@ record PageRanking(
     }
 
     private static PageRanking rankHybridPage(SnapshotRead read, SearchRequest request, Cursor position) {
-        int window = request.rankWindow();
-        FieldCheck fieldCheck = FieldCheck.fromRequest(request);
-        LaneRanking vectorRanking = new LaneRanking(
-                read, request, Lane.VECTOR, window, null, position.statistics(), Aggregation.NONE, List.of());
-        LaneRanking.Result keywordRanking = new LaneRanking(
-                        read,
-                        request,
-                        Lane.KEYWORD,
-                        window,
-                        null,
-                        position.statistics(),
-                        request.response().aggregation(),
-                        fieldCheck.probes())
-                .awaitResult();
-        List<LaneHit> keywordHits = keywordRanking.hits();
-        List<String> unknownFields = fieldCheck.checkFields(keywordRanking.fieldTypes(), read.getSnapshotTs());
-        List<LaneHit> vectorHits = vectorRanking.awaitResult().hits();
-        List<RankedHit> ranked = RankFusion.fuseRankings(keywordHits, vectorHits, request.weights());
-        Statistics statistics = keywordRanking.statistics();
-        ConditionFilter conditionFilter = new ConditionFilter(read, request, statistics);
-        List<RankedHit> fused = conditionFilter.removeViolations(ranked, keywordHits.size());
+        HybridRanking ranking = new HybridRanking(read, request, position.statistics());
+        List<RankedHit> fused = ranking.fusedHits;
+        Statistics statistics = ranking.keywordRanking.statistics();
         long digest = RankFusion.computeDigest(fused);
         if (position.offset() > 0 && digest != position.fusedDigest()) {
             throw new TidemarkException(
@@ -104,18 +83,16 @@ record PageRanking(
         int end = Math.min(fused.size(), start + request.limit());
         // A view would keep the whole window on the heap until the response is sent.
         List<RankedHit> hits = List.copyOf(fused.subList(start, end));
-
-        if (end < fused.size()) {
-            Cursor next = position.advancePosition(hits.size(), digest, statistics, SearchAfter.getDefaultInstance());
-            return new PageRanking(hits, statistics, keywordRanking.counts(), unknownFields, next, false);
-        }
-        boolean isWindowExhausted = (request.weights().keyword() > 0
-                        && keywordHits.size() == window
-                        && hasUnrankedMatch(read, request, Lane.KEYWORD, ranked, statistics))
-                || (request.weights().vector() > 0
-                        && vectorHits.size() == window
-                        && hasUnrankedMatch(read, request, Lane.VECTOR, ranked, statistics));
-        return new PageRanking(hits, statistics, keywordRanking.counts(), unknownFields, null, isWindowExhausted);
+        Cursor next = end < fused.size()
+                ? position.advancePosition(hits.size(), digest, statistics, SearchAfter.getDefaultInstance())
+                : null;
+        return new PageRanking(
+                hits,
+                statistics,
+                ranking.keywordRanking.counts(),
+                ranking.unknownFields,
+                next,
+                next == null && ranking.isWindowExhausted());
     }
 
     /** Equal keys are adjacent, and {@code hits} extends past the page, so this finds each hit whose position is unknown. */
@@ -131,13 +108,5 @@ record PageRanking(
                                 + SortKey.MAX_COMMON_PREFIX_BYTES + " leading bytes; sort by a shorter attribute");
             }
         }
-    }
-
-    /** A match below one lane's window may be in the fused list through the other lane, so this looks past them all. */
-    private static boolean hasUnrankedMatch(
-            SnapshotRead read, SearchRequest request, Lane lane, List<RankedHit> fused, Statistics statistics) {
-        Set<ByteString> fusedIds = fused.stream().map(RankedHit::id).collect(Collectors.toSet());
-        return new LaneRanking(read, request, lane, fused.size() + 1, null, statistics, Aggregation.NONE, List.of())
-                .awaitResult().hits().stream().anyMatch(hit -> !fusedIds.contains(hit.id()));
     }
 }

@@ -22,6 +22,9 @@ final class SearchSizes {
     /** Returns the size of the readers' responses, which the search holds only until it has ranked its page. */
     static long estimateWorkingBytes(SearchRequest request) {
         long candidateCount = request.mode() == SearchMode.HYBRID ? 2L * request.rankWindow() : request.limit();
+        if (request.mode() == SearchMode.HYBRID && request.parsedQuery().restrictsVectorLane()) {
+            candidateCount += 2 * ConditionalVectorRanking.MAX_PAGE_SIZE;
+        }
         boolean hasFacets = !request.response().aggregation().facetFields().isEmpty();
         return ENTRY_BYTES * candidateCount + (hasFacets ? ResponseSizeLimit.DEFAULT_BYTES : 0);
     }

@@ -31,6 +31,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -79,6 +81,23 @@ class VectorSearchTest {
                 .toList();
         assertThat(searchInBatches(queries, 7))
                 .isEqualTo(queries.stream().map(VectorSearchTest::searchNaively).toList());
+    }
+
+    @Test
+    void candidateIdsSelectFromTheExactRanking() {
+        Random random = new Random(12);
+        for (int trial = 0; trial < 20; trial++) {
+            VectorQuery query = createQuery(random, 1 + random.nextInt(4), 1 + random.nextInt(300));
+            Set<ByteString> ids = random.ints(1 << random.nextInt(16), -10, DOCUMENT_COUNT + 10)
+                    .mapToObj(TestDocument::formatId)
+                    .collect(Collectors.toSet());
+            Hits allHits =
+                    searchNaively(withRequest(query, query.request().toBuilder().setHitCount(DOCUMENT_COUNT)));
+
+            assertThat(Searches.search(
+                            withRequest(query, query.request().toBuilder().addAllCandidateIds(ids))))
+                    .isEqualTo(rankHits(Searches.streamHits(allHits).filter(hit -> ids.contains(hit.id())), query));
+        }
     }
 
     @Test

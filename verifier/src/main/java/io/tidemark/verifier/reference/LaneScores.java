@@ -18,13 +18,13 @@ final class LaneScores {
     /** NaN for a document that does not match. */
     private final float[] scores;
 
-    LaneScores(VersionTable.Snapshot snapshot, DocumentConditions conditions, LaneScorer scorer, boolean isExplained) {
+    LaneScores(VersionTable.Snapshot snapshot, IntStream candidateIndexes, LaneScorer scorer, boolean isExplained) {
         this.snapshot = snapshot;
         this.scorer = scorer;
         this.isExplained = isExplained;
         scores = new float[snapshot.liveRows().length];
         Arrays.fill(scores, Float.NaN);
-        conditions.streamFilterMatches().forEach(index -> scores[index] = scorer.scoreDocument(index));
+        candidateIndexes.forEach(index -> scores[index] = scorer.scoreDocument(index));
     }
 
     boolean isMatch(int index) {

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The exact answer to one request at one snapshot, without highlights. One thread uses an instance. */
@@ -57,14 +58,17 @@ public final class ReferenceSearch {
                     conditions,
                     externalStatistics);
 
-            lanes.put(SearchMode.KEYWORD, new LaneScores(snapshot, conditions, scorer, request.explain()));
+            lanes.put(
+                    SearchMode.KEYWORD,
+                    new LaneScores(snapshot, conditions.streamFilterMatches(), scorer, request.explain()));
         }
         if (mode != SearchMode.KEYWORD) {
             // A hybrid query without terms has no hits: its embedding, which is zero, replaces the client's vector.
             boolean hasNoHits =
                     mode == SearchMode.HYBRID && query.terms().isEmpty() && request.match() != MatchMode.FILTER;
             VectorScorer scorer = new VectorScorer(snapshot, query, hasNoHits ? null : request.vector());
-            lanes.put(SearchMode.VECTOR, new LaneScores(snapshot, conditions, scorer, request.explain()));
+            IntStream candidateIndexes = conditions.streamFilterMatches().filter(this::satisfiesConditions);
+            lanes.put(SearchMode.VECTOR, new LaneScores(snapshot, candidateIndexes, scorer, request.explain()));
         }
     }
 
@@ -78,22 +82,20 @@ public final class ReferenceSearch {
         return listWeightedLanes().stream()
                 .flatMap(lane -> (lane == SearchMode.KEYWORD ? keywordRanks : vectorRanks).keySet().stream())
                 .distinct()
-                .filter(this::satisfiesConditions)
                 .map(index -> createHit(index, keywordRanks.get(index), vectorRanks.get(index)))
                 .sorted(HIT_ORDER)
                 .limit(hitCount)
                 .toList();
     }
 
-    /** Counts the documents that match in any lane of a weight above 0 and violate no condition, whatever their rank. */
+    /** Counts the documents that match in any lane of a weight above 0, whatever their rank. */
     public int countMatches() {
         List<LaneScores> scores =
                 listWeightedLanes().stream().map(this::getLane).toList();
         return (int) conditions
                 .streamFilterMatches()
                 .filter(index ->
-                        (scores.getFirst().isMatch(index) || scores.getLast().isMatch(index))
-                                && satisfiesConditions(index))
+                        scores.getFirst().isMatch(index) || scores.getLast().isMatch(index))
                 .count();
     }
 
@@ -160,11 +162,6 @@ public final class ReferenceSearch {
     Hit findHit(int row, @Nullable Integer keywordRank, @Nullable Integer vectorRank) {
         int index = Arrays.binarySearch(snapshot.liveRows(), row);
         return index < 0 || !satisfiesConditions(index) ? null : createHit(index, keywordRank, vectorRank);
-    }
-
-    /** Returns true if hits of the vector lane can be removed after the ranking. */
-    boolean hasConditions() {
-        return query.hasPhrases() || requiresAllWords();
     }
 
     ReferenceFieldTypes computeFieldTypes() {

@@ -196,8 +196,7 @@ public final class ResponseChecker {
             addViolation("hits are out of order");
         }
         int requiredCount = isHybrid ? Math.min(request.limit(), expected.getRankWindow()) : request.limit();
-        // Conditions remove vector hits after the ranking, so they may shorten the list.
-        if (!expected.hasConditions() && hits.size() < requiredCount && hits.size() < expected.countMatches()) {
+        if (hits.size() < requiredCount && hits.size() < expected.countMatches()) {
             addViolation(
                     "the page has " + hits.size() + " hits although " + expected.countMatches() + " documents match");
         }

@@ -74,6 +74,10 @@ public final class BatchSearch {
                 continue;
             }
             List<SourceMatches> sources = visit.partition().findMatches(visit.query().filter);
+            if (!visit.query().candidateIds.isEmpty()) {
+                sources.forEach(source -> ExactScan.scoreCandidates(visit.query(), source));
+                continue;
+            }
             SearchRule rule = visit.partition().rule;
             if (rule.usesLists() && ExactScan.scoreFewMatches(visit.query(), sources, rule.getMaxExactMatchCount())) {
                 continue;

@@ -55,6 +55,18 @@ final class ExactScan implements TableScan {
         return true;
     }
 
+    /** Scores the matches that have one of the query's candidate ids. */
+    static void scoreCandidates(QuerySearch query, SourceMatches source) {
+        int[] rows = source.view().findRows(query.candidateIds);
+        RowBuffer buffer = query.workspace.buffer;
+        for (int start = 0; start < rows.length; start += RowBuffer.CAPACITY) {
+            buffer.count = Math.min(RowBuffer.CAPACITY, rows.length - start);
+            System.arraycopy(rows, start, buffer.rows, 0, buffer.count);
+            source.retainMatches(buffer);
+            offerRows(query, source.view(), buffer);
+        }
+    }
+
     @Override
     public Range getRange() {
         return source.view().createRange(RowBuffer.CAPACITY / BLOCK_SLOT_COUNT);

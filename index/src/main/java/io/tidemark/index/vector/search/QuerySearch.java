@@ -1,11 +1,13 @@
 package io.tidemark.index.vector.search;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.vector.code.ListScores;
 import io.tidemark.index.vector.code.QueryCode;
 import io.tidemark.index.vector.code.VectorSpace;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the searches of all partitions share for one query. */
@@ -13,6 +15,9 @@ final class QuerySearch {
     final VectorSpace space;
     final boolean isExact;
     final @Nullable CompiledFilter filter;
+    /** Empty if any document can match. */
+    final Set<ByteString> candidateIds;
+
     final HitCollector hits;
     final Workspace workspace;
     final ScanPredictor predictor;
@@ -33,6 +38,8 @@ final class QuerySearch {
         scorer = new ExactScorer(space, space.readComponents(record));
         isExact = request.getExact();
         filter = request.hasFilter() ? CompiledFilter.compileFilter(request.getFilter()) : null;
+        candidateIds = ImmutableSortedSet.copyOf(
+                ByteString.unsignedLexicographicalComparator(), request.getCandidateIdsList());
         hits = new HitCollector(request);
         predictor = new ScanPredictor(space);
     }

@@ -1,7 +1,11 @@
 package io.tidemark.index.vector.search;
 
+import com.google.protobuf.ByteString;
+import io.tidemark.index.io.Columns;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.vector.store.VectorTable;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * One collection in one source at one snapshot.
@@ -23,6 +27,21 @@ record SourceView(
 
     TableScan.Range createRange(int windowBlockCount) {
         return new TableScan.Range(table, startSlot, endSlot, windowBlockCount);
+    }
+
+    /** Returns the collection's visible rows that have one of {@code ids}. */
+    int[] findRows(Set<ByteString> ids) {
+        int startRow = rows.getRange(collectionId).startRow();
+        int endRow = rows.getRange(collectionId).endRow();
+        IntStream versions = isHead
+                ? IntStream.range(startRow, endRow)
+                        .filter(row -> rows.getCollectionId(row) == collectionId && ids.contains(rows.getId(row)))
+                : ids.stream()
+                        .flatMapToInt(id -> IntStream.iterate(
+                                Columns.findFirst(startRow, endRow, row -> rows.compareId(row, id) >= 0),
+                                row -> row < endRow && rows.compareId(row, id) == 0,
+                                row -> row + 1));
+        return versions.filter(row -> rows.isVisible(row, snapshotTs)).toArray();
     }
 
     void retainVisibleRows(RowBuffer buffer) {

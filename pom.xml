@@ -38,6 +38,8 @@
     <revision>0.5.0</revision>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- One test class of a module, and so one cluster, for every 8 cores. -->
+    <forkCount>0.125C</forkCount>
     <awaitility.version>4.4.0</awaitility.version>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
@@ -242,8 +244,6 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
-          <!-- One test class of a module, and so one cluster, for every 8 cores. -->
-          <forkCount>0.125C</forkCount>
         </configuration>
       </plugin>
       <plugin>
@@ -269,6 +269,37 @@
   </build>
 
   <profiles>
+    <!-- Tests the classes of an earlier build and changes none, so that bin/test can run several suites at once. -->
+    <profile>
+      <id>prebuilt</id>
+      <properties>
+        <maven.main.skip>true</maven.main.skip>
+        <maven.resources.skip>true</maven.resources.skip>
+        <protobuf.skip>true</protobuf.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-testResources</id>
+                <phase>none</phase>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-testCompile</id>
+                <phase>none</phase>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- bin/tidemark sets skipLint: Error Prone and NullAway take most of the build time. -->
     <profile>
       <id>lint</id>

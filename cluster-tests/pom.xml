@@ -40,7 +40,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- In the file system's order, LimitsTest, which takes minutes, could start last. -->
+          <!-- In the file system's order, AvailabilityTest, which takes minutes, could start last. -->
           <runOrder>alphabetical</runOrder>
         </configuration>
       </plugin>

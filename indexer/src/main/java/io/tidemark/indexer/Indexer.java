@@ -89,8 +89,7 @@ public final class Indexer implements AutoCloseable {
         uploader.start();
         probeLoop.repeatTask(() -> monitor.probeIfNeeded(probe::checkDependencies), PROBE_INTERVAL_MICROS);
         shareLoop.repeatTask(
-                () -> CpuSample.readSample().ifPresent(workShare::updateShare),
-                DeferrableWorkShare.UPDATE_INTERVAL_MICROS);
+                () -> workShare.updateShare(CpuSample.readSamples()), DeferrableWorkShare.UPDATE_INTERVAL_MICROS);
         return this;
     }
 

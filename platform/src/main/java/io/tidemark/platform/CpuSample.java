@@ -7,15 +7,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
- * The cumulative clock ticks of the CPUs that this process may run on.
+ * The cumulative clock ticks of the CPUs that this process may run on, or of a CPU quota.
  *
  * @param processTicks the part of {@code totalTicks} that this process has used
  */
-public record CpuSample(int cpuCount, long totalTicks, long idleTicks, long processTicks) {
+public record CpuSample(double cpuCount, long totalTicks, long idleTicks, long processTicks) {
     private static final Pattern CPU_RANGE = Pattern.compile("(\\d+)(?:-(\\d+))?");
     private static final Pattern CPU_NAME = Pattern.compile("cpu\\d+");
     private static final Splitter FIELD_SPLITTER = Splitter.on(' ').omitEmptyStrings();
@@ -29,14 +29,26 @@ public record CpuSample(int cpuCount, long totalTicks, long idleTicks, long proc
     private static final int USER_TIME_FIELD = 11;
     private static final int SYSTEM_TIME_FIELD = 12;
 
-    /** Returns no sample on a system without Linux's {@code /proc}. */
-    public static Optional<CpuSample> readSample() {
+    private static final long MICROS_PER_TICK = 10_000;
+
+    /** Samples the allowed CPUs, and then each quota that applies. Returns none on a system without Linux's {@code /proc}. */
+    public static List<CpuSample> readSamples() {
         try {
-            return Optional.of(
-                    parseSample(readProcFile("self/status"), readProcFile("stat"), readProcFile("self/stat")));
+            CpuSample machine =
+                    parseSample(readProcFile("self/status"), readProcFile("stat"), readProcFile("self/stat"));
+            List<CpuQuota> quotas = CpuQuota.readQuotas(Path.of("/sys/fs/cgroup"), readProcFile("self/cgroup"));
+            return Stream.concat(Stream.of(machine), quotas.stream().map(machine::applyQuota))
+                    .toList();
         } catch (IOException _) {
-            return Optional.empty();
+            return List.of();
         }
+    }
+
+    /** Returns the sample of a machine that has only the quota's CPU time, and runs only its group's processes. */
+    CpuSample applyQuota(CpuQuota quota) {
+        long quotaTicks = Math.round(totalTicks * quota.cpuCount() / cpuCount);
+        return new CpuSample(
+                quota.cpuCount(), quotaTicks, quotaTicks - quota.usageMicros() / MICROS_PER_TICK, processTicks);
     }
 
     private static String readProcFile(String name) throws IOException {

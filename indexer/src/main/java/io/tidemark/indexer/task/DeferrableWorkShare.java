@@ -7,10 +7,10 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.cluster.SearchRates;
 import io.tidemark.platform.CpuSample;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which share of the indexer's cores the work that can wait gets: large merges, and the tasks of a backlog or an import.
@@ -40,7 +40,7 @@ public final class DeferrableWorkShare {
     private volatile boolean hasSearches;
 
     // Confined to the thread that calls updateShare.
-    private @Nullable CpuSample previousSample;
+    private List<CpuSample> previousSamples = List.of();
     private long minLagMicros = Long.MAX_VALUE;
     /** Writes before this timestamp are the backlog of a pause or a restart. */
     private long backlogEndTs;
@@ -61,14 +61,22 @@ public final class DeferrableWorkShare {
         return hasSearches ? spareShare : 1;
     }
 
-    public void updateShare(CpuSample sample) {
-        CpuSample previous = previousSample;
-        previousSample = sample;
-        if (updateUrgency(controller.getView()) || sample.cpuCount() == 0) {
-            spareShare = 1;
-        } else if (previous != null && previous.cpuCount() == sample.cpuCount()) {
-            spareShare = Math.min(1, computeSpareCpuCount(sample, previous) / coreCount);
+    /** @param samples one for each limit on the indexer's CPU time; the tightest decides */
+    public void updateShare(List<CpuSample> samples) {
+        double spareCount = coreCount;
+        if (!updateUrgency(controller.getView())) {
+            for (int i = 0; i < Math.min(samples.size(), previousSamples.size()); i++) {
+                CpuSample sample = samples.get(i);
+                CpuSample previous = previousSamples.get(i);
+                if (sample.cpuCount() > 0 && sample.cpuCount() == previous.cpuCount()) {
+                    spareCount = Math.min(spareCount, computeSpareCpuCount(sample, previous));
+                } else {
+                    spareCount = Math.min(spareCount, spareShare * coreCount);
+                }
+            }
         }
+        previousSamples = samples;
+        spareShare = spareCount / coreCount;
         if (isShareInUse.getAndSet(false) && spareShare < 1 && statusRequest.isDone()) {
             statusRequest = controller
                     .getStatus()

@@ -24,6 +24,7 @@ class DeferrableWorkShareTest {
     private static final int CPU_COUNT = 16;
 
     private long partitionFlushedTs;
+    private boolean hasQuota;
     private float searchRate = 100;
     private ErasurePlan erasurePlan = ErasurePlan.getDefaultInstance();
     private List<DiskShortage> diskShortages = List.of();
@@ -69,6 +70,13 @@ class DeferrableWorkShareTest {
     void workGetsWhatOtherProcessesAndTheReserveLeave(double otherDemand, double expectedShare) {
         assertThat(runUpdates(otherDemand)).isCloseTo(expectedShare, within(0.01));
         assertThat(runUpdates(0)).isCloseTo(1, within(0.01));
+    }
+
+    @Test
+    void workYieldsWithinAQuotaOnAnIdleHost() {
+        hasQuota = true;
+        assertThat(runUpdates(0.5)).isCloseTo(0.3, within(0.01));
+        assertThat(runUpdates(2)).isCloseTo(0.04, within(0.01));
     }
 
     @Test
@@ -130,7 +138,12 @@ class DeferrableWorkShareTest {
                     sample.totalTicks() + elapsedTicks,
                     sample.idleTicks() + idleTicks,
                     sample.processTicks() + Math.min(processTicks, Math.round(elapsedTicks / (1 + otherDemand))));
-            share.updateShare(sample);
+            CpuSample hostSample = new CpuSample(
+                    8 * CPU_COUNT,
+                    8 * sample.totalTicks(),
+                    7 * sample.totalTicks() + sample.idleTicks(),
+                    sample.processTicks());
+            share.updateShare(hasQuota ? List.of(hostSample, sample) : List.of(sample));
         }
         return share.getShare();
     }

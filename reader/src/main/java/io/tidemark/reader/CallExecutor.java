@@ -143,8 +143,10 @@ public final class CallExecutor {
         if (request.hasStatistics() || (keyword.getReturnsStatistics() && call.getPartitionShare() < 1)) {
             List<ByteString> terms =
                     request.hasStatistics() ? request.getStatistics().getTermsList() : keyword.getTermsList();
-            return response.setStatistics(
-                    KeywordSearch.computeStatistics(sources, batch.collectionId(), batch.snapshotTs(), terms));
+            int fieldMask =
+                    request.hasStatistics() ? request.getStatistics().getTextFieldMask() : keyword.getTextFieldMask();
+            return response.setStatistics(KeywordSearch.computeStatistics(
+                    sources, batch.collectionId(), batch.snapshotTs(), terms, fieldMask));
         }
         int depth = RankDepth.computeDepth(keyword.getHitCount(), call.getPartitionShare());
         KeywordRequest shallow = depth == keyword.getHitCount()

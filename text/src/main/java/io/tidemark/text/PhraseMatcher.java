@@ -1,9 +1,11 @@
 package io.tidemark.text;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.TextConditions;
 import io.tidemark.api.proto.TextConditions.Phrase;
+import io.tidemark.api.proto.Texts;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -45,13 +47,16 @@ public final class PhraseMatcher {
         linkSuffixes();
     }
 
-    /** Returns whether {@code utf8} contains every required phrase and no excluded phrase. */
-    public boolean matchesText(ByteString utf8) {
+    /** Returns whether {@code storedText} contains every required phrase and no excluded phrase. None spans two fields. */
+    public boolean matchesText(ByteString storedText) {
         if (nodeCount == 1) {
             return true;
         }
         Scan scan = new Scan();
-        Analyzer.splitText(analyzer, utf8, new PhraseUnits(analyzer, scan));
+        for (Texts.Entry field : TextFields.listFields(storedText)) {
+            scan.current = root;
+            Analyzer.splitText(analyzer, field.getText(), new PhraseUnits(analyzer, scan));
+        }
         return !scan.reachedNodes.intersects(excludedNodes)
                 && requiredNodes.stream().allMatch(scan.reachedNodes::get);
     }

@@ -1,6 +1,7 @@
 package io.tidemark.text;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.TextConditions;
 import java.util.Arrays;
@@ -56,12 +57,12 @@ public final class PrefixMatcher {
                 .toList();
     }
 
-    /** Returns whether {@code utf8} has a token that starts with the prefix before stemming. */
-    public boolean matchesText(ByteString utf8) {
+    /** Returns whether {@code storedText} has a token that starts with the prefix before stemming. */
+    public boolean matchesText(ByteString storedText) {
         boolean[] isMatched = {false};
         Analyzer.splitText(
                 analyzer,
-                utf8,
+                TextFields.joinFields(storedText),
                 (_, buffer, offset, length, _, _) -> isMatched[0] |= matchesToken(buffer, offset, length));
         return isMatched[0];
     }

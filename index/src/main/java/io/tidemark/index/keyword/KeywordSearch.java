@@ -17,6 +17,7 @@ import io.tidemark.index.keyword.scan.Bm25;
 import io.tidemark.index.keyword.scan.QueryBlock;
 import io.tidemark.index.keyword.scan.QueryScan;
 import io.tidemark.index.spi.PartitionSources;
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -31,9 +32,11 @@ public final class KeywordSearch {
             List<PartitionSources<KeywordIndex>> partitions,
             long collectionId,
             long snapshotTs,
-            List<ByteString> terms) {
+            List<ByteString> terms,
+            int fieldMask) {
         StatisticsCounter counter = new StatisticsCounter(terms.size());
-        var _ = VerifiedRead.runRead(() -> TermLookup.findTerms(partitions, collectionId, snapshotTs, terms, counter));
+        var _ = VerifiedRead.runRead(
+                () -> TermLookup.findTerms(partitions, collectionId, snapshotTs, terms, fieldMask, counter));
         return counter.toStatistics();
     }
 
@@ -72,8 +75,8 @@ public final class KeywordSearch {
         int termCount = request.getTermsCount();
 
         StatisticsCounter counter = request.hasStatistics() ? null : new StatisticsCounter(termCount);
-        List<BlockTerms> blocks =
-                TermLookup.findTerms(partitions, collectionId, snapshotTs, request.getTermsList(), counter);
+        List<BlockTerms> blocks = TermLookup.findTerms(
+                partitions, collectionId, snapshotTs, request.getTermsList(), request.getTextFieldMask(), counter);
         Statistics statistics = counter == null ? request.getStatistics() : counter.toStatistics();
         checkArgument(
                 statistics.getDocumentFrequenciesCount() == termCount,
@@ -81,16 +84,24 @@ public final class KeywordSearch {
                 termCount,
                 statistics.getDocumentFrequenciesCount());
         Hits hits;
-        if (KeywordRequests.computesAllMatches(request)) {
-            hits = ConditionalSearch.searchHits(
-                    blocks, collectionId, new Bm25(statistics), request, isAbandoned, responseSizeCheck);
-        } else if (statistics.getTotalLength() == 0 || termCount == 0 || request.getHitCount() == 0) {
-            return Hits.getDefaultInstance();
-        } else {
-            hits = new QueryScan(
-                            listQueryBlocks(blocks, collectionId, request), new Bm25(statistics), request, isAbandoned)
-                    .findTopHits()
-                    .toHits();
+        try {
+            if (KeywordRequests.computesAllMatches(request)) {
+                hits = ConditionalSearch.searchHits(
+                        blocks, collectionId, new Bm25(statistics), request, isAbandoned, responseSizeCheck);
+            } else if (statistics.getTotalLength() == 0 || termCount == 0 || request.getHitCount() == 0) {
+                return Hits.getDefaultInstance();
+            } else {
+                hits = new QueryScan(
+                                listQueryBlocks(blocks, collectionId, request),
+                                new Bm25(statistics),
+                                request,
+                                isAbandoned)
+                        .findTopHits()
+                        .toHits();
+            }
+        } finally {
+            // The garbage collector frees the postings of a field view, which are read by address.
+            Reference.reachabilityFence(blocks);
         }
         return request.getReturnsStatistics()
                 ? hits.toBuilder().setStatistics(statistics).build()
@@ -115,16 +126,21 @@ public final class KeywordSearch {
             long snapshotTs,
             KeywordRequest request) {
         StatisticsCounter counter = new StatisticsCounter(request.getTermsCount());
-        List<BlockTerms> blocks =
-                TermLookup.findTerms(partitions, collectionId, snapshotTs, request.getTermsList(), counter);
+        List<BlockTerms> blocks = TermLookup.findTerms(
+                partitions, collectionId, snapshotTs, request.getTermsList(), request.getTextFieldMask(), counter);
         Statistics statistics = counter.toStatistics();
-        Candidates candidates = new QueryScan(
-                        listQueryBlocks(blocks, collectionId, request),
-                        new Bm25(request.getStatistics()),
-                        request,
-                        () -> false)
-                .findCandidates();
-        return ReaderResponse.newBuilder().setStatistics(statistics).setCandidates(candidates.toByteString());
+        try {
+            Candidates candidates = new QueryScan(
+                            listQueryBlocks(blocks, collectionId, request),
+                            new Bm25(request.getStatistics()),
+                            request,
+                            () -> false)
+                    .findCandidates();
+
+            return ReaderResponse.newBuilder().setStatistics(statistics).setCandidates(candidates.toByteString());
+        } finally {
+            Reference.reachabilityFence(blocks);
+        }
     }
 
     /** Returns the blocks that can have a hit. */

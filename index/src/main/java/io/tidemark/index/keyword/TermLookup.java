@@ -1,6 +1,7 @@
 package io.tidemark.index.keyword;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.TextFields;
 import io.tidemark.index.keyword.block.BlockSnapshot;
 import io.tidemark.index.keyword.block.BlockTerms;
 import io.tidemark.index.keyword.term.TermBatch;
@@ -9,6 +10,7 @@ import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,7 @@ final class TermLookup {
     private TermLookup() {}
 
     /**
-     * Returns the collection's blocks that have searched rows.
+     * Returns the collection's blocks that have searched rows, or their views of {@code fieldMask}.
      *
      * @param counter receives each block while its postings are in the CPU cache
      */
@@ -31,15 +33,23 @@ final class TermLookup {
             long collectionId,
             long snapshotTs,
             List<ByteString> terms,
+            int fieldMask,
             @Nullable StatisticsCounter counter) {
         List<BlockSnapshot> snapshots = new ArrayList<>();
-        List<Source<KeywordIndex>> sources = new ArrayList<>();
+        List<IntFunction<ByteString>> textReaders = new ArrayList<>();
         for (PartitionSources<KeywordIndex> partition : partitions) {
             for (Source<KeywordIndex> source : partition.sources()) {
                 for (BlockSnapshot snapshot : source.index().captureBlocks(collectionId, snapshotTs)) {
-                    if (snapshot.rowCount > 0) {
+                    if (snapshot.rowCount == 0) {
+                        continue;
+                    }
+                    if (fieldMask == TextFields.ALL_FIELDS) {
                         snapshots.add(snapshot);
-                        sources.add(source);
+                        textReaders.add(source.textReader());
+                    } else {
+                        snapshots.add(snapshot.selectFields(fieldMask));
+                        textReaders.add(row ->
+                                TextFields.selectFields(source.textReader().apply(row), fieldMask));
                     }
                 }
             }
@@ -66,8 +76,7 @@ final class TermLookup {
             }
             prefetcher.loadLines();
             for (int i = start; i < end; i++) {
-                blocks.add(BlockTerms.findTerms(
-                        snapshots.get(i), keys, sources.get(i).textReader()));
+                blocks.add(BlockTerms.findTerms(snapshots.get(i), keys, textReaders.get(i)));
                 if (counter != null) {
                     counter.addBlock(blocks.getLast());
                 }

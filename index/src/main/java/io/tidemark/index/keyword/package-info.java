@@ -5,8 +5,8 @@
  * <ul>
  *   <li>{@code term}: terms and their hash.
  *   <li>{@code postings}: a term's rows and frequencies.
- *   <li>{@code block}: one collection's index in one source, and its statistics at a snapshot.
- *   <li>{@code head} and {@code segment}: the two kinds of block, and the writer of files.
+ *   <li>{@code block}: one collection's index in one source, its statistics at a snapshot, and its text fields.
+ *   <li>{@code head} and {@code segment}: the two kinds of block, their field views, and the writer of files.
  *   <li>{@code scan}: the top hits.
  *   <li>{@code condition}: phrases, prefixes, sorts, counts and facets.
  * </ul>

@@ -2,6 +2,7 @@ package io.tidemark.index.partition;
 
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.FetchRequest;
 import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.StoredDocument;
@@ -46,7 +47,7 @@ public final class PartitionSnapshot implements AutoCloseable {
         return fetchDocument(collectionId, id, FetchRequest.getDefaultInstance());
     }
 
-    /** @param fields says whether the text and the vector are omitted */
+    /** @param fields selects the text fields, and says whether the text and the vector are omitted */
     public @Nullable StoredDocument fetchDocument(long collectionId, ByteString id, FetchRequest fields) {
         checkAccess();
         StoredDocument document = readDocument(new DocumentKey(collectionId, id), fields);
@@ -95,7 +96,10 @@ public final class PartitionSnapshot implements AutoCloseable {
             if (row >= 0) {
                 StoredText stored = source.getIndex(StoredTextComponent.INSTANCE);
                 return document.setCommitTs(source.getRows().getCommitTs(row))
-                        .setText(fields.getOmitsText() ? ByteString.EMPTY : stored.getText(row))
+                        .setText(
+                                fields.getOmitsText()
+                                        ? ByteString.EMPTY
+                                        : TextFields.selectFields(stored.getText(row), fields.getTextFieldMask()))
                         .setVector(fields.getOmitsVector() ? ByteString.EMPTY : stored.getVector(row))
                         .setAttributes(source.getAttributes(row))
                         .build();

@@ -1,6 +1,8 @@
 package io.tidemark.index.segment;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.AttributePatches;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.index.attribute.AttributeTerms;
@@ -94,8 +96,11 @@ public record ResolvedMutation(
     public static long estimateWorkBytes(Mutation mutation, int index, List<? extends RowSource> newestFirst) {
         boolean countsLiveRow =
                 mutation.operation().getIsPatch() || (mutation.commitTs() + index) % ENDED_ROW_SAMPLE_INTERVAL == 0;
+        ByteString text = mutation.operation().getText();
         return measureBytes(mutation, countsLiveRow ? findLiveRow(createKey(mutation), newestFirst) : null)
-                + Analyzer.estimateExpansionBytes(mutation.operation().getText())
+                + Analyzer.estimateExpansionBytes(text)
+                // Each token of a text field is indexed twice.
+                + (TextFields.hasFields(text) ? text.size() : 0)
                 + AttributeTerms.estimateExpansionBytes(mutation.operation().getAttributes());
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.index.vector;
 
+import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.vector.code.VectorSpace;
@@ -20,7 +21,7 @@ final class VectorHead implements IndexComponent.Head<VectorIndex>, VectorIndex 
     public void appendRow(long collectionId, Operation upsert) {
         VectorSpace space = new VectorSpace(upsert.getVectorDimensionCount());
         if (space.isEmbedding()) {
-            appendRecord(collectionId, space, Embedding.embedText(upsert.getText()));
+            appendRecord(collectionId, space, Embedding.embedText(TextFields.joinFields(upsert.getText())));
         } else if (upsert.getVector().isEmpty()) {
             appendRecord(collectionId, space, new byte[space.getRecordBytes()]);
         } else {

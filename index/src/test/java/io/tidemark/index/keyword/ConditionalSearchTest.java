@@ -225,6 +225,14 @@ class ConditionalSearchTest {
     }
 
     private void assertPagesAreExact(PartitionIndex index, long snapshotTs, KeywordRequest.Builder request) {
+        assertPagesAreExact(documents, index, snapshotTs, request);
+    }
+
+    static void assertPagesAreExact(
+            List<NaiveConditionalSearch.Document> documents,
+            PartitionIndex index,
+            long snapshotTs,
+            KeywordRequest.Builder request) {
         NaiveConditionalSearch expected = new NaiveConditionalSearch(documents, 1, snapshotTs, request.build());
         int matchCount = expected.getMatchCount();
         for (int start :
@@ -272,6 +280,7 @@ class ConditionalSearchTest {
                 commitTs,
                 listTokens(analyzer, text),
                 listTokens(AnalyzerKind.STANDARD, text),
+                List.of(listTokens(analyzer, text)),
                 attributes));
         return new Mutation(
                 commitTs,
@@ -284,7 +293,7 @@ class ConditionalSearchTest {
                         .build());
     }
 
-    private static KeywordRequest.Builder generateRequest(Random random, AnalyzerKind analyzer, int vocabularySize) {
+    static KeywordRequest.Builder generateRequest(Random random, AnalyzerKind analyzer, int vocabularySize) {
         TextConditions.Builder conditions =
                 TextConditions.newBuilder().setAnalyzer(analyzer).setMatchValue(random.nextInt(3));
         List<ByteString> tokens =
@@ -335,7 +344,7 @@ class ConditionalSearchTest {
     }
 
     /** Words share prefixes of up to 12 bytes, and some have a suffix that the stemmer removes or changes. */
-    private static String generateText(Random random, int wordCount, int vocabularySize) {
+    static String generateText(Random random, int wordCount, int vocabularySize) {
         List<String> stems = List.of("re", "refund", "pon", "é", "international");
         List<String> suffixes = List.of("", "ing", "y", "ies");
         return Stream.generate(() -> (int) Math.pow(vocabularySize, random.nextDouble()))
@@ -344,7 +353,7 @@ class ConditionalSearchTest {
                 .collect(Collectors.joining(" "));
     }
 
-    private static List<ByteString> listTokens(AnalyzerKind analyzer, String text) {
+    static List<ByteString> listTokens(AnalyzerKind analyzer, String text) {
         List<ByteString> tokens = new ArrayList<>();
         Analyzer.tokenizeText(
                 analyzer,
@@ -353,7 +362,7 @@ class ConditionalSearchTest {
         return tokens;
     }
 
-    private static Attributes generateAttributes(Random random) {
+    static Attributes generateAttributes(Random random) {
         Attributes.Builder attributes = Attributes.newBuilder();
         attributes.addEntriesBuilder().setName("bucket").setValue(createInteger(random.nextInt(100)));
         attributes

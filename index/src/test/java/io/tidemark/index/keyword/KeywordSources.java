@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.lucene.store.ByteBuffersDataOutput;
@@ -25,6 +26,10 @@ final class KeywordSources {
     private KeywordSources() {}
 
     static Source<KeywordIndex> createHead(List<Version> versions) {
+        return createHead(versions, ByteString::copyFromUtf8);
+    }
+
+    static Source<KeywordIndex> createHead(List<Version> versions, Function<String, ByteString> textEncoder) {
         FakeRows rows = new FakeRows(
                 versions.stream()
                         .sorted(Comparator.comparingLong(Version::commitTs))
@@ -35,7 +40,7 @@ final class KeywordSources {
                 .forEach(version -> head.appendRow(
                         version.collectionId(),
                         Operation.newBuilder()
-                                .setText(ByteString.copyFromUtf8(version.text()))
+                                .setText(textEncoder.apply(version.text()))
                                 .build()));
         return new Source<>(rows, head.getIndex());
     }

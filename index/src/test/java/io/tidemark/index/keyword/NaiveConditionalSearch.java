@@ -33,6 +33,7 @@ final class NaiveConditionalSearch {
             long commitTs,
             List<ByteString> tokens,
             List<ByteString> unstemmedTokens,
+            List<List<ByteString>> tokensByField,
             Attributes attributes) {
         Stream<Value> listValues(String field) {
             return attributes.getEntriesList().stream()
@@ -148,8 +149,8 @@ final class NaiveConditionalSearch {
     private boolean isMatch(Document document) {
         Filter.Range range = request.getFilter().getRange();
         long value = document.findInteger(range.getField()).orElse(0L);
-        Predicate<TextConditions.Phrase> hasPhrase =
-                phrase -> Collections.indexOfSubList(document.tokens(), phrase.getTokensList()) >= 0;
+        Predicate<TextConditions.Phrase> hasPhrase = phrase -> document.tokensByField().stream()
+                .anyMatch(tokens -> Collections.indexOfSubList(tokens, phrase.getTokensList()) >= 0);
         return (!request.hasFilter() || (value >= range.getMinimum() && value <= range.getMaximum()))
                 && conditions.getRequiredPhrasesList().stream().allMatch(hasPhrase)
                 && conditions.getExcludedPhrasesList().stream().noneMatch(hasPhrase)

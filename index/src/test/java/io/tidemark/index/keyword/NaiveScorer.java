@@ -94,7 +94,8 @@ final class NaiveScorer {
                     .as("terms %s at %s from rank %s", terms, snapshotTs, start + 1)
                     .isEqualTo(expected.build());
         }
-        assertThat(KeywordSearch.computeStatistics(partitions, collectionId, snapshotTs, request.getTermsList()))
+        assertThat(KeywordSearch.computeStatistics(
+                        partitions, collectionId, snapshotTs, request.getTermsList(), request.getTextFieldMask()))
                 .isEqualTo(statistics);
         if (!ranking.isEmpty()) {
             float floor = ranking.size() > hitCount ? ranking.get(hitCount).score() : 0;

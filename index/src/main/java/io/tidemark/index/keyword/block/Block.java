@@ -20,6 +20,10 @@ public abstract class Block {
     final VisibilityCache visibilityCache = new VisibilityCache();
     final LiveCounts liveCounts = new LiveCounts();
 
+    /** In a field view, the last result of {@link BlockSnapshot#selectFields}. A race only repeats work. */
+    @Nullable
+    BlockSnapshot latestViewSnapshot;
+
     protected Block(Rows rows) {
         this.rows = rows;
     }
@@ -87,8 +91,14 @@ public abstract class Block {
      */
     public abstract int addPrefixRows(ByteString prefix, FixedBitSet bits);
 
-    /** Returns the distinct first code points of the terms that do not start in ASCII. */
+    /** Returns the distinct first code points of the terms that do not start in ASCII. A field view can return more. */
     public abstract int[] listNonAsciiInitials();
+
+    /**
+     * Returns a <i>field view</i>: a block of the same source rows, as if they had only the text fields of {@code fieldMask}. It
+     * supports neither this method nor {@link #iterateTerms}.
+     */
+    public abstract Block selectFields(int fieldMask);
 
     /** No thread may append to the block while the result is in use. */
     public abstract TermCursor iterateTerms();

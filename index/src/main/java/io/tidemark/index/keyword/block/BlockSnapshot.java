@@ -58,6 +58,20 @@ public final class BlockSnapshot {
         };
     }
 
+    /** Returns this snapshot of the result of {@link Block#selectFields}. */
+    public BlockSnapshot selectFields(int fieldMask) {
+        Block view = block.selectFields(fieldMask);
+        BlockSnapshot snapshot = view.latestViewSnapshot;
+        if (snapshot == null
+                || snapshot.snapshotTs != snapshotTs
+                || snapshot.endedCount != endedCount
+                || snapshot.rowCount != rowCount) {
+            snapshot = new BlockSnapshot(view, snapshotTs, endedCount);
+            view.latestViewSnapshot = snapshot;
+        }
+        return snapshot;
+    }
+
     /** Does the work for the ended rows that the first count would otherwise do. */
     public void processEndedRows() {
         block.visibilityCache.advanceEndedRows(this);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.keyword.term.TermBatch;
+import java.lang.ref.Reference;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The terms of one query, looked up in one block.
  *
  * @param postings for each term, null if no searched row has it
- * @param textReader returns the text of a source row
+ * @param textReader returns the stored text of a source row, without the fields that are not searched
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record BlockTerms(BlockSnapshot snapshot, @Nullable Postings[] postings, IntFunction<ByteString> textReader) {
@@ -46,8 +47,13 @@ public record BlockTerms(BlockSnapshot snapshot, @Nullable Postings[] postings, 
     public void addTermRows(int term, FixedBitSet bits) {
         Postings termPostings = postings[term];
         if (termPostings != null) {
-            for (LengthRange range : snapshot.ranges) {
-                termPostings.addRows(range, bits.getBits());
+            try {
+                for (LengthRange range : snapshot.ranges) {
+                    termPostings.addRows(range, bits.getBits());
+                }
+            } finally {
+                // The garbage collector frees the postings of a field view, which are read by address.
+                Reference.reachabilityFence(termPostings);
             }
         }
     }

@@ -1,11 +1,14 @@
 package io.tidemark.index.keyword.head;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.AnalyzerKind;
+import io.tidemark.api.proto.Texts;
 import io.tidemark.index.filter.RowOrder;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.block.BlockSnapshot;
+import io.tidemark.index.keyword.block.FieldTerms;
 import io.tidemark.index.keyword.block.TermCursor;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
@@ -18,7 +21,9 @@ import io.tidemark.index.spi.Rows;
 import io.tidemark.text.Analyzer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +40,7 @@ public final class HeadBlock extends Block {
     private static final int MAX_SIZE = 6 << 20;
 
     private static final int TERM_SIZE = 12;
+    private static final int MAX_FIELD_VIEW_COUNT = 16;
 
     private static final ThreadLocal<TermBatch> TOKENS =
             ThreadLocal.withInitial(() -> new TermBatch(TermBatch.CAPACITY));
@@ -57,6 +63,9 @@ public final class HeadBlock extends Block {
 
     private int endLogSize;
 
+    /** By field mask. */
+    private final Map<Integer, HeadFieldView> fieldViews = new HashMap<>();
+
     public HeadBlock(Rows rows) {
         super(rows);
     }
@@ -71,25 +80,56 @@ public final class HeadBlock extends Block {
         return dictionary.getTermCount();
     }
 
-    public synchronized void appendRow(int sourceRow, AnalyzerKind analyzer, ByteString text) {
+    public synchronized void appendRow(int sourceRow, AnalyzerKind analyzer, ByteString storedText) {
         TermBatch tokens = TOKENS.get();
         tokens.clear();
-        Analyzer.tokenizeText(analyzer, text, (buffer, offset, byteCount) -> {
+        if (TextFields.hasFields(storedText)) {
+            int length = 0;
+            for (Texts.Entry field : TextFields.listFields(storedText)) {
+                length += addField(analyzer, field, tokens);
+            }
+            vectors.finishRow();
+            finishRow(sourceRow, length);
+            return;
+        }
+        Analyzer.tokenizeText(analyzer, storedText, (buffer, offset, byteCount) -> {
             tokens.addTerm(buffer, offset, byteCount);
             if (tokens.count == TermBatch.CAPACITY) {
-                drainTokens(tokens);
+                drainTokens(tokens, 1);
             }
         });
-        drainTokens(tokens);
-        finishRow(sourceRow);
+        drainTokens(tokens, 1);
+        finishRow(sourceRow, vectors.finishRow());
+    }
+
+    /** Adds the field's ordinary terms and its {@link FieldTerms} to the next row, and returns its weighted length. */
+    private int addField(AnalyzerKind analyzer, Texts.Entry field, TermBatch tokens) {
+        byte tag = FieldTerms.getTag(field.getNumber());
+        int[] length = {0};
+        Analyzer.tokenizeText(analyzer, field.getText(), (buffer, offset, byteCount) -> {
+            tokens.addTerm(buffer, offset, byteCount);
+            tokens.addTaggedTerm(tag, buffer, offset, byteCount);
+            length[0] += field.getWeight();
+            if (tokens.count + 2 > TermBatch.CAPACITY) {
+                drainTokens(tokens, field.getWeight());
+            }
+        });
+        drainTokens(tokens, field.getWeight());
+        FieldTerms.visitLengthTerms(length[0], (term, frequency) -> {
+            tokens.addTaggedTerm(tag, term, 0, term.length);
+            drainTokens(tokens, frequency);
+        });
+        return length[0];
     }
 
     /** Appends the terms of {@code originalSourceRow} in {@code original}, which may be this block, without tokenizing. */
     public void appendCopy(int sourceRow, HeadBlock original, int originalSourceRow) {
         TermBatch terms;
         int[] frequencies;
+        int length;
         synchronized (original) {
             int row = original.fromSourceRow(originalSourceRow);
+            length = original.getLength(row);
             int start = original.vectors.getEntryStart(row);
             frequencies = new int[original.vectors.getEntryStart(row + 1) - start];
             terms = frequencies.length <= TermBatch.CAPACITY ? TOKENS.get() : new TermBatch(frequencies.length);
@@ -108,21 +148,21 @@ public final class HeadBlock extends Block {
             for (int i = 0; i < terms.count; i++) {
                 vectors.addOccurrences(terms.ordinals[i], frequencies[i]);
             }
-            finishRow(sourceRow);
+            vectors.finishRow();
+            finishRow(sourceRow, length);
         }
     }
 
-    private void drainTokens(TermBatch tokens) {
+    private void drainTokens(TermBatch tokens, int weight) {
         dictionary.internTerms(tokens);
         vectors.reserveTerms(tokens.count, dictionary.getTermCount());
         for (int i = 0; i < tokens.count; i++) {
-            vectors.addOccurrences(tokens.ordinals[i], 1);
+            vectors.addOccurrences(tokens.ordinals[i], weight);
         }
         tokens.clear();
     }
 
-    private void finishRow(int sourceRow) {
-        int length = vectors.finishRow();
+    private void finishRow(int sourceRow, int length) {
         if (rowCount + 2 > sourceRows.length) {
             sourceRows = Buffers.ensureCapacity(sourceRows, rowCount + 2);
             lengthSums = Arrays.copyOf(lengthSums, sourceRows.length);
@@ -282,6 +322,14 @@ public final class HeadBlock extends Block {
             initials.set(TermWords.decodeInitial(dictionary.getWord(ordinal, 0)));
         }
         return initials.stream().filter(initial -> initial > Byte.MAX_VALUE).toArray();
+    }
+
+    @Override
+    public synchronized Block selectFields(int fieldMask) {
+        if (fieldViews.size() == MAX_FIELD_VIEW_COUNT && !fieldViews.containsKey(fieldMask)) {
+            fieldViews.clear();
+        }
+        return fieldViews.computeIfAbsent(fieldMask, _ -> new HeadFieldView(this, fieldMask));
     }
 
     @Override

@@ -1,9 +1,11 @@
 package io.tidemark.index.keyword.postings;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
 
-/** Postings on the heap, all in the counted tier: those of a head, or the decoded {@link ShortList} of a segment. */
+/** Postings on the heap, all in the counted tier: those of a head, or of a rare term in a segment. */
 public final class ArrayPostings extends Postings {
 
     private final int[] postings;
@@ -46,6 +48,29 @@ public final class ArrayPostings extends Postings {
         }
         while (range < ranges.length) {
             directory[DIRECTORY_STRIDE * ++range + COUNTED_START] = rowCount;
+        }
+    }
+
+    /** Copies {@code source}, whose rows ascend. */
+    public ArrayPostings(PostingBuffer source, LengthRange[] ranges, int counterIndex) {
+        super(ranges.length, counterIndex);
+        rowCount = source.count;
+        postings = new int[rowCount];
+        Map<Integer, Integer> exactFrequencies = new HashMap<>();
+        largeFrequencies = row -> exactFrequencies.getOrDefault(row, SATURATED_FREQUENCY);
+        int next = 0;
+        for (LengthRange range : ranges) {
+            int maxFrequency = 0;
+            for (; next < rowCount && source.rows[next] < range.getEndRow(); next++) {
+                int frequency = Math.min(source.frequencies[next], SATURATED_FREQUENCY);
+                postings[next] = createPosting(source.rows[next] - range.startRow(), frequency);
+                maxFrequency = Math.max(maxFrequency, frequency);
+                if (frequency < source.frequencies[next]) {
+                    exactFrequencies.put(source.rows[next], source.frequencies[next]);
+                }
+            }
+            directory[DIRECTORY_STRIDE * range.index()] = maxFrequency;
+            directory[DIRECTORY_STRIDE * (range.index() + 1) + COUNTED_START] = next;
         }
     }
 
@@ -137,5 +162,16 @@ public final class ArrayPostings extends Postings {
             count += (int) (rangeWords[row >>> 6] >>> row) & 1;
         }
         return count;
+    }
+
+    @Override
+    public void readPostings(LengthRange range, PostingBuffer buffer) {
+        int first = getCountedStart(range);
+        buffer.resize(getCountedListSize(range));
+        for (int i = 0; i < buffer.count; i++) {
+            buffer.rows[i] = range.startRow() + getRow(postings[first + i]);
+            buffer.frequencies[i] = getFrequency(postings[first + i]);
+        }
+        resolveLargeFrequencies(range, buffer.rows, buffer.count, buffer.frequencies, 0);
     }
 }

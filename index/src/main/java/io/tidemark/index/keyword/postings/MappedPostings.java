@@ -247,7 +247,7 @@ public final class MappedPostings extends Postings {
                 + BitmapKernels.countList(getCountedRowsAddress(range), getCountedListSize(range), rangeWords);
     }
 
-    /** Replaces the contents of {@code buffer} with the postings in the range. */
+    @Override
     public void readPostings(LengthRange range, PostingBuffer buffer) {
         if (hasColumn(range)) {
             readColumn(range, buffer);

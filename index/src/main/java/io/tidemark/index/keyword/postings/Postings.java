@@ -133,6 +133,9 @@ public abstract sealed class Postings permits ArrayPostings, MappedPostings {
         }
     }
 
+    /** Replaces the contents of {@code buffer} with the postings in the range. */
+    public abstract void readPostings(LengthRange range, PostingBuffer buffer);
+
     /** Counts the term's rows that are set in {@code rangeWords}, whose bit 0 is the range's first row. */
     public abstract int countRows(LengthRange range, long[] rangeWords);
 

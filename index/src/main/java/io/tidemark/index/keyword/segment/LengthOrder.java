@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword.segment;
 
+import com.google.common.primitives.Ints;
 import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.keyword.block.Block;
@@ -7,10 +8,14 @@ import io.tidemark.index.keyword.postings.PostingBuffer;
 import io.tidemark.index.spi.IndexComponent.Input;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.List;
 
 /** Sorts the rows of a new block by length, and maps the rows of its inputs to them. Its tables are in native memory. */
 final class LengthOrder {
+    /** Longer rows are sorted by comparison, because field weights allow lengths of over 100 million. */
+    private static final int MAX_COUNTED_LENGTH = 1 << 16;
+
     private final RowRange sourceRange;
     private final int rowBits;
 
@@ -48,6 +53,21 @@ final class LengthOrder {
         }
     }
 
+    /** Sorts the rows of {@code block} by other {@code lengths}, one for each of its rows. The result has no inputs. */
+    LengthOrder(Block block, int[] lengths, Arena arena) {
+        sourceRange = new RowRange(0, lengths.length);
+        rowBits = SegmentBlock.computeRowBits(lengths.length);
+        inputStarts = new long[1];
+        rowEntries = arena.allocate(Columns.LONG, lengths.length);
+        rowsByRank = arena.allocate(Columns.INT, lengths.length);
+        newRows = MemorySegment.NULL;
+        for (int row = 0; row < lengths.length; row++) {
+            rowsByRank.setAtIndex(Columns.INT, block.toRank(row), lengths[row]);
+            totalLength += lengths[row];
+        }
+        sortRows(Ints.max(lengths));
+    }
+
     /** Returns the maximum length of the input's retained rows. */
     private int readLengths(Input<Block> input, long inputStart) {
         Block block = input.index();
@@ -68,18 +88,32 @@ final class LengthOrder {
 
     /** A counting sort, which keeps the rows of one length in id order. */
     private void sortRows(int maxLength) {
-        int[] nextRows = new int[maxLength + 2];
+        int lastBucket = Math.min(maxLength, MAX_COUNTED_LENGTH);
+        int[] nextRows = new int[lastBucket + 2];
         for (int rank = 0; rank < sourceRange.getRowCount(); rank++) {
-            nextRows[Columns.getInt(rowsByRank, rank) + 1]++;
+            nextRows[Math.min(Columns.getInt(rowsByRank, rank), lastBucket) + 1]++;
         }
-        for (int length = 1; length <= maxLength; length++) {
+        for (int length = 1; length <= lastBucket; length++) {
             nextRows[length] += nextRows[length - 1];
         }
         for (int rank = 0; rank < sourceRange.getRowCount(); rank++) {
             int length = Columns.getInt(rowsByRank, rank);
-            int row = nextRows[length]++;
+            int row = nextRows[Math.min(length, lastBucket)]++;
             rowsByRank.setAtIndex(Columns.INT, rank, row);
             rowEntries.setAtIndex(Columns.LONG, row, ((long) length << rowBits) | rank);
+        }
+        if (maxLength > lastBucket) {
+            sortEntriesFrom(nextRows[lastBucket - 1]);
+        }
+    }
+
+    private void sortEntriesFrom(int startRow) {
+        long[] entries = rowEntries.asSlice((long) Long.BYTES * startRow).toArray(Columns.LONG);
+        Arrays.sort(entries);
+        for (int i = 0; i < entries.length; i++) {
+            int row = startRow + i;
+            rowEntries.setAtIndex(Columns.LONG, row, entries[i]);
+            rowsByRank.setAtIndex(Columns.INT, entries[i] & ~(-1L << rowBits), row);
         }
     }
 

@@ -5,6 +5,7 @@ import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.filter.RowOrder;
 import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.keyword.block.Block;
+import io.tidemark.index.keyword.block.FieldTerms;
 import io.tidemark.index.keyword.block.TermCursor;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
@@ -42,7 +43,7 @@ public final class SegmentBlock extends Block {
     private final PackedColumn rowEntries;
     private final PackedColumn rowsByRank;
     private final LengthRange[] ranges;
-    private final TermDictionary dictionary;
+    private final SegmentTerms dictionary;
     private final RowOrder rowOrder = new LengthRowOrder();
 
     /** Guarded by the monitor. */
@@ -59,6 +60,20 @@ public final class SegmentBlock extends Block {
         ranges =
                 RangeLayout.createRanges(footer.rangeStarts(), sourceRange.getRowCount(), totalLength, this::getLength);
         dictionary = new TermDictionary(body, footer, ranges, hashSeed);
+    }
+
+    /** Creates the view of {@code fields} of {@code stored}. */
+    SegmentBlock(SegmentBlock stored, FieldTerms fields, FieldViews.RowLayout layout) {
+        super(stored.rows);
+        sourceRange = stored.sourceRange;
+        startRow = stored.startRow;
+        rowBits = stored.rowBits;
+        totalLength = layout.totalLength();
+        rowEntries = layout.rowEntries();
+        rowsByRank = layout.rowsByRank();
+        int[] rangeStarts = RangeLayout.splitRows(getRowCount(), totalLength, this::getLength);
+        ranges = RangeLayout.createRanges(rangeStarts, getRowCount(), totalLength, this::getLength);
+        dictionary = new FieldViewTerms(stored, fields, this, rangeStarts);
     }
 
     /** Returns the number of bits that a row or a rank takes. */
@@ -166,6 +181,11 @@ public final class SegmentBlock extends Block {
     @Override
     public int[] listNonAsciiInitials() {
         return dictionary.listNonAsciiInitials();
+    }
+
+    @Override
+    public Block selectFields(int fieldMask) {
+        return FieldViews.getView(this, fieldMask);
     }
 
     @Override

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * then     the short list, or else a number, the counter index, and the {@link MappedPostings}
  * </pre>
  */
-final class TermDictionary {
+final class TermDictionary implements SegmentTerms {
     static final int FORM_BITS = 4;
     static final int MAPPED_FORM = 8;
 
@@ -64,11 +64,13 @@ final class TermDictionary {
         rowCount = ranges[ranges.length - 1].getEndRow();
     }
 
-    int prefetchFields(int step) {
+    @Override
+    public int prefetchFields(int step) {
         return step == 0 ? slotCount : (int) data.byteSize();
     }
 
-    void prefetchSlots(TermBatch keys, Prefetcher prefetcher) {
+    @Override
+    public void prefetchSlots(TermBatch keys, Prefetcher prefetcher) {
         int slotBytes = SlotFormat.computeSlotBytes(offsetBits);
         for (int term = 0; term < keys.count; term++) {
             long offset = slotsOffset
@@ -79,7 +81,8 @@ final class TermDictionary {
         }
     }
 
-    void prefetchRecords(TermBatch keys, Prefetcher prefetcher) {
+    @Override
+    public void prefetchRecords(TermBatch keys, Prefetcher prefetcher) {
         for (int term = 0; term < keys.count; term++) {
             long record = findRecord(keys, term, /* comparesBytes= */ false);
             if (record >= 0) {
@@ -89,8 +92,8 @@ final class TermDictionary {
         }
     }
 
-    @Nullable
-    Postings[] findTerms(TermBatch keys) {
+    @Override
+    public @Nullable Postings[] findTerms(TermBatch keys) {
         @Nullable Postings[] postings = new Postings[keys.count];
         for (int term = 0; term < keys.count; term++) {
             long record = findRecord(keys, term, /* comparesBytes= */ true);
@@ -195,7 +198,8 @@ final class TermDictionary {
         return start + byteCount;
     }
 
-    TermCursor iterateTerms() {
+    @Override
+    public TermCursor iterateTerms() {
         return new RecordCursor(recordsOffset);
     }
 
@@ -210,8 +214,8 @@ final class TermDictionary {
         return new RecordCursor(recordsOffset + (laterSample == 0 ? 0 : samples.getLong(laterSample - 1)));
     }
 
-    /** As {@link Block#listNonAsciiInitials}. */
-    int[] listNonAsciiInitials() {
+    @Override
+    public int[] listNonAsciiInitials() {
         return IntStream.iterate(findNextInitial(Byte.MAX_VALUE), initial -> initial >= 0, this::findNextInitial)
                 .toArray();
     }
@@ -231,8 +235,8 @@ final class TermDictionary {
         return -1;
     }
 
-    /** As {@link Block#addPrefixRows}. */
-    int addPrefixRows(ByteString prefixBytes, FixedBitSet bits) {
+    @Override
+    public int addPrefixRows(ByteString prefixBytes, FixedBitSet bits) {
         TermWords prefix = TermWords.copyOf(prefixBytes);
         TermWords term = new TermWords();
         RecordCursor cursor = seekSample(prefix);

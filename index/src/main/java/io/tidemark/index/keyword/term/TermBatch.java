@@ -79,6 +79,23 @@ public final class TermBatch {
         finishTerm(readWord(buffer, offset, Math.min(Long.BYTES, length)), length);
     }
 
+    /** Adds the term that consists of the byte {@code tag} and the given bytes. */
+    public void addTaggedTerm(byte tag, byte[] buffer, int offset, int length) {
+        for (int i = Long.BYTES - 1; i < length; i += Long.BYTES) {
+            addTailWord(readWord(buffer, offset + i, Math.min(Long.BYTES, length - i)));
+        }
+        long leadingBytes = readWord(buffer, offset, Math.min(Long.BYTES - 1, length));
+        finishTerm((leadingBytes << Byte.SIZE) | Byte.toUnsignedLong(tag), length + 1);
+    }
+
+    public byte[] copyBytes(int term) {
+        byte[] bytes = new byte[byteCounts[term]];
+        for (int i = 0; i < bytes.length; i++) {
+            bytes[i] = (byte) (getWord(term, i / Long.BYTES) >>> (Byte.SIZE * (i % Long.BYTES)));
+        }
+        return bytes;
+    }
+
     /** Sets the next word after the first of the term that {@link #finishTerm} adds. */
     void addTailWord(long word) {
         tails = Buffers.ensureCapacity(tails, tailsEnd + 1);

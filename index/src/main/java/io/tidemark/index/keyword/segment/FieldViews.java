@@ -1,0 +1,117 @@
+package io.tidemark.index.keyword.segment;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Weigher;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.index.io.PackedColumn;
+import io.tidemark.index.io.VerifiedRead;
+import io.tidemark.index.keyword.block.FieldTerms;
+import io.tidemark.index.keyword.postings.MappedPostings;
+import io.tidemark.index.keyword.postings.Postings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.function.IntToLongFunction;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.store.ByteBuffersIndexOutput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the field views of segments, and caches them and their postings for the process. A view has its own order of rows, by
+ * their lengths in its fields, so a search prunes it as it does a stored block. Entries of closed segments are never read, and age
+ * out. See journal/text-fields.md.
+ */
+final class FieldViews {
+    private static final long MAX_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 8;
+    private static final Duration MAX_IDLE_TIME = Duration.ofHours(1);
+    private static final int VIEW_OVERHEAD_BYTES = 2048;
+    private static final int VIEW_BYTES_PER_ROW = 8;
+    private static final int POSTINGS_OVERHEAD_BYTES = 384;
+    private static final int POSTINGS_BYTES_PER_RANGE = 12;
+
+    private static final Cache<ViewKey, SegmentBlock> VIEWS = createCache(
+            (_, view) -> Ints.saturatedCast(VIEW_OVERHEAD_BYTES + (long) VIEW_BYTES_PER_ROW * view.getRowCount()));
+    private static final Cache<TermKey, Postings> POSTINGS = createCache((key, postings) -> POSTINGS_OVERHEAD_BYTES
+            + POSTINGS_BYTES_PER_RANGE * key.rangeCount()
+            + key.token().size()
+            + postings.getCountedBytes()
+            + postings.getSingleBytes());
+
+    private record ViewKey(long blockId, int fieldMask) {}
+
+    record TermKey(long viewId, int rangeCount, ByteString token) {}
+
+    /** The sections of a {@link SegmentBlock} that depend on its lengths. */
+    record RowLayout(PackedColumn rowEntries, PackedColumn rowsByRank, long totalLength) {}
+
+    private FieldViews() {}
+
+    private static <K, V> Cache<K, V> createCache(Weigher<K, V> weigher) {
+        return Caffeine.newBuilder()
+                .maximumWeight(MAX_CACHE_BYTES)
+                .weigher(weigher)
+                .expireAfterAccess(MAX_IDLE_TIME)
+                .executor(Runnable::run)
+                .build();
+    }
+
+    static SegmentBlock getView(SegmentBlock stored, int fieldMask) {
+        return VIEWS.get(
+                new ViewKey(stored.blockId, fieldMask), _ -> VerifiedRead.runRead(() -> createView(stored, fieldMask)));
+    }
+
+    private static SegmentBlock createView(SegmentBlock stored, int fieldMask) {
+        FieldTerms fields = new FieldTerms(stored, fieldMask);
+        int[] lengths = fields.readLengths(stored.listRanges(Long.MAX_VALUE));
+        try (Arena arena = Arena.ofConfined()) {
+            LengthOrder order = new LengthOrder(stored, lengths, arena);
+            return new SegmentBlock(
+                    stored,
+                    fields,
+                    new RowLayout(
+                            packColumn(lengths.length, order::getRowEntry),
+                            packColumn(lengths.length, order::fromRank),
+                            order.getTotalLength()));
+        }
+    }
+
+    private static PackedColumn packColumn(int size, IntToLongFunction values) {
+        ByteBuffersDataOutput bytes = new ByteBuffersDataOutput();
+        try (IndexOutput output = new ByteBuffersIndexOutput(bytes, "field view", "column")) {
+            PackedColumn.writeColumn(size, values, /* isAscending= */ false, output);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return PackedColumn.openColumn(copyToNativeMemory(new BytesRef(bytes.toArrayCopy())));
+    }
+
+    static @Nullable Postings findPostings(TermKey key) {
+        return POSTINGS.getIfPresent(key);
+    }
+
+    static void putPostings(TermKey key, Postings postings) {
+        VerifiedRead.runAfterVerification(() -> POSTINGS.put(key, postings));
+    }
+
+    /** The garbage collector frees the result, which has the padding that {@link MappedPostings} requires. */
+    static MemorySegment copyToNativeMemory(BytesRef bytes) {
+        try {
+            return Arena.ofAuto()
+                    .allocate((long) bytes.length + MappedPostings.PADDING_BYTES)
+                    .copyFrom(MemorySegment.ofArray(bytes.bytes).asSlice(bytes.offset, bytes.length));
+        } catch (OutOfMemoryError _) {
+            // Running queries hold their postings even after the cache has evicted them.
+            throw new TidemarkException(
+                    ErrorCode.OVERLOADED,
+                    "The reader has no direct memory left for 'search_fields'; retry, or shorten 'query'");
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.tidemark.index.keyword.segment;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.index.keyword.block.Block;
+import io.tidemark.index.keyword.block.TermCursor;
+import io.tidemark.index.keyword.postings.Postings;
+import io.tidemark.index.keyword.term.TermBatch;
+import io.tidemark.index.memory.Prefetcher;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** The terms of a {@link SegmentBlock}. Each method is as in {@link Block}. */
+sealed interface SegmentTerms permits TermDictionary, FieldViewTerms {
+    default int prefetchFields(int step) {
+        return 0;
+    }
+
+    default void prefetchSlots(TermBatch keys, Prefetcher prefetcher) {}
+
+    default void prefetchRecords(TermBatch keys, Prefetcher prefetcher) {}
+
+    @Nullable
+    Postings[] findTerms(TermBatch keys);
+
+    int addPrefixRows(ByteString prefix, FixedBitSet bits);
+
+    int[] listNonAsciiInitials();
+
+    TermCursor iterateTerms();
+}

@@ -27,7 +27,7 @@ final class SnippetSelector {
     private final NavigableMap<Integer, Snippet> snippetsByStart = new TreeMap<>();
 
     SnippetSelector(String text, Matches matches, int[] termWeights, HighlightOptions options) {
-        this.codePoints = text.codePoints().toArray();
+        this.codePoints = decodeCodePoints(text);
         this.starts = matches.starts();
         this.ends = matches.ends();
         this.terms = matches.terms();
@@ -36,9 +36,20 @@ final class SnippetSelector {
         this.isUsed = new boolean[starts.length()];
     }
 
-    List<Snippet> selectSnippets() {
+    /** {@link String#codePoints} has no known size, and so would fill and copy a growing buffer. */
+    private static int[] decodeCodePoints(String text) {
+        int[] codePoints = new int[text.codePointCount(0, text.length())];
+        for (int index = 0, charIndex = 0; index < codePoints.length; index++) {
+            codePoints[index] = text.codePointAt(charIndex);
+            charIndex += Character.charCount(codePoints[index]);
+        }
+        return codePoints;
+    }
+
+    /** Ignores windows that weigh less than {@code minWeight}. */
+    List<Snippet> selectSnippets(int minWeight) {
         while (snippetsByStart.size() < options.snippetCount()) {
-            Window window = findBestWindow();
+            Window window = findBestWindow(minWeight);
             if (window.first() < 0) {
                 break;
             }
@@ -49,10 +60,10 @@ final class SnippetSelector {
     }
 
     /** Returns the earliest of the heaviest windows of unused matches, or one with negative indexes. */
-    private Window findBestWindow() {
+    private Window findBestWindow(int minWeight) {
         int[] termCounts = new int[termWeights.length];
         Window best = new Window(-1, -1);
-        int bestWeight = 0;
+        int bestWeight = Math.max(0, minWeight - 1);
         int weight = 0;
         int first = 0;
         for (int last = 0; last < isUsed.length; last++) {

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.TextConditions.Match;
 import io.tidemark.query.Deadline;
 import io.tidemark.text.Analyzer;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class HighlighterTest {
     @ParameterizedTest
@@ -91,6 +92,55 @@ class HighlighterTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = "UNRECOGNIZED", mode = EnumSource.Mode.EXCLUDE)
+    void chunksGiveTheSnippetsOfTheWholeText(AnalyzerKind analyzer) {
+        List<String> parts = List.of(
+                " ", " ", "\n", "\n", "\r\n", "a", "C", "runs", "don", "'t", "12", "3456", "DE89", ".", "-", "::", "#",
+                "(", "–", "東", "京", "ค", "😀", "\u0301", "é", "½", "ﷺ", "\u00AD", "\u200B", "ᵀ");
+        Random random = new Random(2);
+        for (int round = 0; round < 4_000; round++) {
+            List<String> usedParts = parts.stream()
+                    .filter(part -> part.isBlank() || random.nextInt(4) == 0)
+                    .toList();
+            ByteString text = ByteString.copyFromUtf8(generateText(random, usedParts, 600));
+            ParsedQuery query = QueryParser.parseQuery(
+                    ByteString.copyFromUtf8(generateText(random, usedParts, 6)),
+                    new QuerySyntax(Match.ANY, false, false, random.nextBoolean()),
+                    analyzer);
+            List<ByteString> tokens = Analyzer.listTokens(analyzer, text);
+            Statistics.Builder statistics = Statistics.newBuilder().setDocumentCount(100);
+            query.terms()
+                    .forEach(term ->
+                            statistics.addDocumentFrequencies(random.nextInt(tokens.contains(term) ? 1 : 0, 3)));
+            Highlighter highlighter = new Highlighter(
+                    query, statistics.build(), new HighlightOptions(random.nextInt(1, 4), random.nextInt(10, 30)));
+
+            assertThat(highlighter.listSnippets(text, random.nextInt(1, 100), createDeadline(600_000)))
+                    .as("round %d", round)
+                    .isEqualTo(highlighter.listSnippets(text, text.size(), createDeadline(600_000)));
+        }
+    }
+
+    /** Allocation measures the work independently of the CPU. */
+    @Test
+    void analysisEndsOnceLaterTextCannotChangeTheSnippets() {
+        ByteString text = ByteString.copyFromUtf8(
+                "It doesn’t work:\n" + "WARN a timeout ended the payment of this order in the shop\n".repeat(17_000));
+        Highlighter highlighter = new Highlighter(
+                QueryParser.parseQuery(
+                        ByteString.copyFromUtf8("timeout"), QuerySyntax.PLAIN, AnalyzerKind.MULTILINGUAL),
+                Statistics.getDefaultInstance(),
+                new HighlightOptions(3, 160));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        assertThat(highlighter.listSnippets(text, createDeadline(600_000))).hasSize(3);
+
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        assertThat(highlighter.listSnippets(text, createDeadline(600_000))).hasSize(3);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(text.size());
+    }
+
     private static String generateText(Random random, List<String> parts, int maxPartCount) {
         return random.ints(random.nextInt(maxPartCount), 0, parts.size())
                 .mapToObj(parts::get)
@@ -129,7 +179,7 @@ class HighlighterTest {
         assertThat(highlighter.listSnippets(ByteString.copyFromUtf8("refund \uFDFA"), createDeadline(600_000)))
                 .hasSize(1);
         ByteString text = ByteString.copyFromUtf8("refund " + "\uFDFA".repeat(349_000));
-        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
         // The first runs include class loading and interpreted code.
         long minCpuNanos = Long.MAX_VALUE;

@@ -153,7 +153,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [search/contraction_matches_other_word](contraction-matches-other-word.md) | `SearchSemanticsTest` |
 | [search/exclusion_only_client_vectors](exclusion-only-client-vectors.md) | `SearchSemanticsTest` |
 | [search/highlight_drops_boundary_match](highlight-drops-boundary-match.md) | `HighlighterTest` |
-| [search/large_tickets_fail_highlight](large-tickets-fail-highlight.md) | `TokenLocationCostTest` |
+| [search/large_tickets_fail_highlight](large-tickets-fail-highlight.md) | `TokenLocationCostTest`, `HighlighterTest` |
 | [search/thai_phrase_across_words](thai-phrase-across-words.md) | `SearchSemanticsTest` |
 | [search/ubiquitous_term_loses_hits](ubiquitous-term-loses-hits.md) | `DecodeKernelsTest`, `ExtremeWeightTest` |
 
@@ -305,6 +305,10 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 
 | Bug | Journal |
 |---|---|
+| Text conditions emptied the vector window; a lane of weight 0 added hits; a listing ended after 100 matches | [entry](hybrid-conditions.md) |
+| A suspended broker could answer stale | [entry](suspended-broker.md) |
+| HTTPS connections waited for reverse DNS | [entry](https-waits-for-reverse-dns.md) |
+| A broker's warm-up competed with clients | [entry](warm-up-competes-with-clients.md) |
 | K6: `recover` now fails if it restored a part of a request | [entry](recover-after-repair-omits-documents.md) |
 | K10 | [entry](k10-foreign-log-disks-confirm-each-other.md) |
 | The repair of an ordinary segment that spans a loss ended snapshots | [entry](k56-repair-ends-pinned-snapshot.md) |
@@ -420,7 +424,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 
 New leads, not followed up:
 
-- Seen once each: a cursor outlived its 20 s by 4.5 s across a restart of all controllers; timestamps ran 1.9 s ahead after a controller outage.
+- Seen once each: [a cursor outlived its 20 s by 4.5 s](cursor-outlives-controller-restart.md) across a restart of all controllers; timestamps ran 1.9 s ahead after a controller outage.
 - With `log_retention=2s`, two older copies of the store left a live segment lost although a pin held the log.
 - The control of `operator/log_hold_ends_during_restore` once timed out in its setup, waiting for the log's truncation.
 - A merge's native memory grows with its rows.

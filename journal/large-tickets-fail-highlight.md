@@ -20,3 +20,18 @@ which changes no token. `HighlighterTest.normalizationOfOneTextEndsAtTheDeadline
 
 **The test changed with the fix.** It keeps its text and its limit of 20 ms, but takes the fastest of five runs in place of one run. In 24 new JVMs with the fix,
 the first run took 14 to 38 ms and the third 6 to 14 ms, so a single run would fail now and then.
+
+## On slower cores it failed again
+
+Linear time was not enough. Analyzing only a text's first part was rejected, because it loses a rare word at the end of a log. The text is now analyzed in chunks of
+whole lines, until `snippet_count` windows have every term; no later window can beat those. `HighlighterTest.chunksGiveTheSnippetsOfTheWholeText` checks that the snippets are unchanged.
+
+| Ten texts of 1 MB on one core, three alternating runs (ms) | 0.5.0 | Now |
+|---|---|---|
+| A word of every line, first page of a JVM | 2,509; 2,404; 2,837 | 487; 522; 501 |
+| The same, third page | 670; 624; 729 | 29; 33; 33 |
+| With a second word that the text lacks, third page | 616; 594; 684 | 551; 489; 631 |
+| That with an umlaut in each line, third page | 851; 746; 838 | 791; 723; 881 |
+
+I expected the ASCII path, which all but one chunk now take, to make the third row several times faster. It gained about a tenth. Skipping such a text would need to know which terms it lacks,
+which the keyword readers could tell.

@@ -67,7 +67,6 @@ final class GuardedTransport implements RaftServerRpc {
     private final String groupName;
     private final KnownMembership membership;
     private final RecoveryGuard guard;
-    private final StorageSync storageSync;
     private final CheckedRunnable<IOException> candidacyCheck;
     private final Supplier<MemberStatus> ownStatus;
     private final CallStreams<RatisMessage, RatisMessage> appendStreams;
@@ -80,14 +79,12 @@ final class GuardedTransport implements RaftServerRpc {
             NodeContext context,
             KnownMembership membership,
             RecoveryGuard guard,
-            StorageSync storageSync,
             CheckedRunnable<IOException> candidacyCheck,
             Supplier<MemberStatus> ownStatus) {
         this.context = context;
         this.groupName = membership.getLatest().getGroupName();
         this.membership = membership;
         this.guard = guard;
-        this.storageSync = storageSync;
         this.candidacyCheck = candidacyCheck;
         this.ownStatus = ownStatus;
         this.appendStreams = new CallStreams<>(RaftServiceGrpc.getStreamAppendsMethod(), context::getChannel);
@@ -168,12 +165,11 @@ final class GuardedTransport implements RaftServerRpc {
         }
         checkVote(request);
         candidacyCheck.run();
-        if (!request.getPreVote()) {
-            storageSync.syncTerm(request.getCandidateTerm());
-        }
+        // Ratis interrupts the call at the end of the round.
+        Duration timeout = request.getPreVote() ? CONTROL_TIMEOUT : VoteTimeout.MAX_TIMEOUT;
         // A replaced member stops when it learns of its removal, not when a leader tells Ratis to.
-        return RequestVoteReplyProto.parseFrom(sendMessage(
-                        request.getServerRequest(), request, CONTROL_TIMEOUT, RaftServiceBlockingStub::requestVote))
+        return RequestVoteReplyProto.parseFrom(
+                        sendMessage(request.getServerRequest(), request, timeout, RaftServiceBlockingStub::requestVote))
                 .toBuilder()
                 .setShouldShutdown(false)
                 // Ratis would ignore the vote of an empty member, which the guard has made safe.

@@ -1,5 +1,6 @@
 package io.tidemark.raft;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.reflect.Reflection;
 import java.io.File;
 import java.io.IOException;
@@ -12,6 +13,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,7 +34,9 @@ import org.apache.ratis.server.raftlog.RaftLogIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogCache;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadataFile;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
 
 /** Corrections that the public interface of Ratis does not allow. Each has a test that fails if Ratis changes. */
@@ -107,7 +112,7 @@ final class RatisInternals {
     }
 
     /** Stores each term and vote in {@code termFile}. Ratis would replace its file with an empty one after a failed write. */
-    static void replaceTermFile(RaftServer.Division division, TermFile termFile) {
+    static void replaceTermFile(RaftServer.Division division, RaftStorageMetadataFile termFile) {
         RaftStorage storage = division.getRaftStorage();
         InvocationHandler handler = (_, method, arguments) ->
                 method.getName().equals("getMetadataFile") ? termFile : invokeMethod(storage, method, arguments);
@@ -136,10 +141,10 @@ final class RatisInternals {
      * Lets a member outside its latest configuration vote and stand for election, as Raft specifies. Ratis leaves it waiting
      * for a leader after a start, and stops it at its election timeout. See journal/leader-crash-during-removal-stops-group.md.
      */
-    static void enableElections(RaftServer.Division division) {
+    static void enableElections(RaftServer.Division division, VoteTimeout voteTimeout) {
         // No other code of ours runs on an election's thread before that reads the configuration.
         Timekeeper electionTimer = () -> {
-            interceptElection(division);
+            interceptElection(division, voteTimeout);
             return () -> 0;
         };
         writeField(readField(division, "leaderElectionMetrics"), "electionTime", electionTimer);
@@ -155,9 +160,10 @@ final class RatisInternals {
 
     /**
      * A candidate raises and stores its term under a monitor of its own, so it races with a vote for another member. This
-     * moves that step under the division's monitor, and applies {@link #includeCandidate}. Call it before the pre-vote ends.
+     * moves that step under the division's monitor, and applies {@link #includeCandidate} and {@code voteTimeout}. Call it
+     * before the pre-vote ends.
      */
-    static void interceptElection(RaftServer.Division division) {
+    static void interceptElection(RaftServer.Division division, VoteTimeout voteTimeout) {
         Object election = findElection(division);
         if (election == null) {
             return;
@@ -166,7 +172,13 @@ final class RatisInternals {
         if (Proxy.isProxyClass(server.getClass())) {
             return;
         }
+        AtomicBoolean isPreVote = new AtomicBoolean();
+        Stopwatch termWriteTime = Stopwatch.createUnstarted();
         InvocationHandler handler = (_, method, arguments) -> {
+            if (method.getName().equals("getRandomElectionTimeout") && !isPreVote.get()) {
+                return TimeDuration.valueOf(
+                        voteTimeout.startRound(termWriteTime.elapsed()).toMillis(), TimeUnit.MILLISECONDS);
+            }
             if (!method.getName().equals("initElection")) {
                 return invokeMethod(server, method, arguments);
             }
@@ -174,7 +186,10 @@ final class RatisInternals {
                 if (!election.equals(findElection(division))) {
                     throw new IOException("The member is no longer a candidate");
                 }
+                isPreVote.set(arguments[0].toString().equals("PRE_VOTE"));
+                termWriteTime.reset().start();
                 Object round = Objects.requireNonNull(invokeMethod(server, method, arguments));
+                termWriteTime.stop();
                 writeField(
                         round,
                         "conf",

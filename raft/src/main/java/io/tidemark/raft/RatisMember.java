@@ -80,8 +80,10 @@ final class RatisMember implements AutoCloseable {
     private final int memberId;
     private final KnownMembership membership;
     private final RecoveryGuard guard = new RecoveryGuard();
+    private final VoteTimeout voteTimeout = new VoteTimeout();
     private final Path directory;
     private final StorageSync storageSync;
+    private final TermFile termFile;
     private final GuardedTransport transport;
     private final StateMachineAdapter stateMachine;
     private final ExecutorService inboundExecutor;
@@ -118,9 +120,9 @@ final class RatisMember implements AutoCloseable {
         Path logDirectory = directory.resolve(groupId.getUuid().toString(), RaftStorageDirectory.CURRENT_DIR_NAME);
         StorageRepair.repairFiles(logDirectory);
         storageSync = new StorageSync(logDirectory);
+        termFile = new TermFile(logDirectory);
         ConfigurationFile configurationFile = new ConfigurationFile(logDirectory);
-        transport =
-                new GuardedTransport(context, membership, guard, storageSync, this::checkCandidacy, this::getStatus);
+        transport = new GuardedTransport(context, membership, guard, this::checkCandidacy, this::getStatus);
         stateMachine = new StateMachineAdapter(
                 delegate,
                 storageSync,
@@ -131,7 +133,10 @@ final class RatisMember implements AutoCloseable {
                     }
                 },
                 () -> handleStop(failureHandler),
-                () -> LOG.info("Leading {} in term {}", groupName, getStatus().getTerm()));
+                () -> {
+                    voteTimeout.resetBackoff();
+                    LOG.info("Leading {} in term {}", groupName, getStatus().getTerm());
+                });
         Parameters parameters = new Parameters();
         parameters.put(GuardedRpcType.TRANSPORT_PARAMETER, transport, GuardedTransport.class);
         // An empty member votes only for these candidates. Its first entry or snapshot brings the real configuration.
@@ -153,10 +158,11 @@ final class RatisMember implements AutoCloseable {
         RatisInternals.startServer(server, groupId);
         try {
             division = server.getDivision(groupId);
-            RatisInternals.replaceTermFile(division, new TermFile(logDirectory));
+            RatisInternals.replaceTermFile(division, termFile);
+            termFile.loadTerm();
             RatisInternals.allowCacheEviction(division.getRaftLog(), StoredRaftLog.listSegments(logDirectory));
             storageSync.syncAfterStart(context.getConfig().dataDirectory());
-            RatisInternals.enableElections(division);
+            RatisInternals.enableElections(division, voteTimeout);
         } catch (IOException | RuntimeException failure) {
             server.close();
             throw failure;
@@ -254,7 +260,7 @@ final class RatisMember implements AutoCloseable {
     }
 
     private void checkCandidacy() throws IOException {
-        RatisInternals.interceptElection(division);
+        RatisInternals.interceptElection(division, voteTimeout);
         if (division.getRaftConf().getLogEntryIndex() < snapshotInstaller.getMinConfigurationIndex()
                 && getStatus().getLastEntryIndex() >= 0) {
             throw new IOException("A member of " + groupName + " without a configuration cannot count votes");
@@ -276,7 +282,7 @@ final class RatisMember implements AutoCloseable {
             lastEntry = snapshot.getTermIndex();
         }
         return MemberStatus.newBuilder()
-                .setTerm(division.getInfo().getCurrentTerm())
+                .setTerm(termFile.getStoredTerm())
                 .setLastEntryTerm(lastEntry == null ? -1 : lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry == null ? -1 : lastEntry.getIndex())
                 .build();
@@ -288,11 +294,7 @@ final class RatisMember implements AutoCloseable {
         transport.checkVote(request);
         // A member that cannot store its vote must be opened again, and then needs a reply from every other member.
         DiskLimits.claimSmallFiles(directory);
-        RequestVoteReplyProto reply = VoteHandler.decideVote(division, guard, request);
-        if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
-            storageSync.syncDirectory();
-        }
-        return reply;
+        return VoteHandler.decideVote(division, guard, request);
     }
 
     CompletableFuture<AppendEntriesReplyProto> handleAppend(AppendEntriesRequestProto request) throws IOException {
@@ -305,7 +307,6 @@ final class RatisMember implements AutoCloseable {
         }
         CompletableFuture<AppendEntriesReplyProto> result = server.appendEntriesAsync(request);
         OptionalLong truncationIndex = storageSync.takeTruncationIndex();
-        storageSync.syncTerm(request.getLeaderTerm());
         return result.thenApply(reply -> {
             truncationIndex.ifPresent(this::syncTruncation);
             // Ratis acknowledges a retried entry as soon as it is in memory, even if its first fsync is still running.
@@ -333,6 +334,9 @@ final class RatisMember implements AutoCloseable {
     }
 
     private void recordProgress(AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
+        if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+            voteTimeout.resetBackoff();
+        }
         // The request's leaderCommit is capped at its last entry, so it would hide any lag.
         long commitIndex = request.getLeaderCommit();
         for (CommitInfoProto commitInfo : request.getCommitInfosList()) {

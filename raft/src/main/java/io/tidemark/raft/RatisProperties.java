@@ -2,6 +2,7 @@ package io.tidemark.raft;
 
 import io.tidemark.node.LogShardCapacity;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
@@ -16,6 +17,7 @@ import org.apache.ratis.util.TimeDuration;
 /** The settings in which a member differs from the defaults of Ratis; see {@code journal/raft.md}. */
 final class RatisProperties {
     static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf("33MB");
+    static final Duration MIN_ELECTION_TIMEOUT = Duration.ofMillis(200);
 
     private RatisProperties() {}
 
@@ -25,7 +27,7 @@ final class RatisProperties {
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
 
         // Ratis checks once a timeout, so it takes up to two to notice a failed leader; see journal/failover-gaps.md.
-        Rpc.setTimeoutMin(properties, toTimeDuration(200));
+        Rpc.setTimeoutMin(properties, toTimeDuration(MIN_ELECTION_TIMEOUT.toMillis()));
         Rpc.setTimeoutMax(properties, toTimeDuration(300));
         // By default a leader that lost its majority stands again only after 10 s, and a 60 s pause stops the server.
         LeaderElection.setLeaderStepDownWaitTime(properties, toTimeDuration(500));

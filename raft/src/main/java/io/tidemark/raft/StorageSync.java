@@ -15,13 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the fsyncs that Ratis omits. It syncs the content of its files but never their directory, so a power loss could
- * undo the creation of a log segment, or the rename that stores a term and a vote.
+ * undo the creation of a log segment. {@link TermFile} syncs the term and the vote.
  */
 final class StorageSync implements StateMachine.DataApi {
     private static final String OPEN_SEGMENT_GLOB = "log_inprogress_*";
 
     private final Path logDirectory;
-    private volatile long syncedTerm = -1;
     /** Confined to the log worker of Ratis. */
     private @Nullable Path syncedSegment;
     /** Confined to the member's inbound executor. */
@@ -60,14 +59,6 @@ final class StorageSync implements StateMachine.DataApi {
 
     void syncDirectory() throws IOException {
         syncPath(logDirectory);
-    }
-
-    /** Makes {@code term}, which Ratis has already stored, durable. Costs one fsync for each term. */
-    void syncTerm(long term) throws IOException {
-        if (term > syncedTerm) {
-            syncDirectory();
-            syncedTerm = term;
-        }
     }
 
     /** The log worker calls this before each fsync of the open segment, and counts no entry as flushed until it returns. */

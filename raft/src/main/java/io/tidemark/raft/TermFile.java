@@ -22,6 +22,7 @@ final class TermFile implements RaftStorageMetadataFile {
 
     private final Path path;
     private final Path temporaryPath;
+    private volatile long storedTerm;
 
     TermFile(Path logDirectory) {
         path = logDirectory.resolve("raft-meta");
@@ -44,6 +45,16 @@ final class TermFile implements RaftStorageMetadataFile {
                 temporaryPath,
                 ByteString.copyFrom(
                         "term=" + metadata.getTerm() + "\nvotedFor=" + metadata.getVotedFor() + "\n", UTF_8));
+        storedTerm = metadata.getTerm();
+    }
+
+    synchronized void loadTerm() throws IOException {
+        storedTerm = getMetadata().getTerm();
+    }
+
+    /** Ratis raises its term before the write, and keeps it after a failed one. A restart would undo that term. */
+    long getStoredTerm() {
+        return storedTerm;
     }
 
     void deleteTemporaryFile() throws IOException {

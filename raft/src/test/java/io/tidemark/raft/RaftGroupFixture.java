@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.cluster.Role;
@@ -34,6 +35,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -246,23 +248,25 @@ final class RaftGroupFixture implements AutoCloseable {
                 .until(() -> {
                     int leader = findLeader();
                     if (leader >= 0 && leader != target) {
-                        MemberStatus status = getRatisMember(leader).getStatus();
-                        getRatisMember(target)
-                                .handleTransfer(StartLeaderElectionRequestProto.newBuilder()
-                                        .setServerRequest(RaftRpcRequestProto.newBuilder()
-                                                .setRequestorId(KnownMembership.toPeer(leader)
-                                                        .getId()
-                                                        .toByteString())
-                                                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(
-                                                        RaftGroupId.valueOf(UUID.nameUUIDFromBytes(
-                                                                "test".getBytes(StandardCharsets.UTF_8))))))
-                                        .setLeaderLastEntry(
-                                                TermIndex.valueOf(status.getLastEntryTerm(), status.getLastEntryIndex())
-                                                        .toProto())
-                                        .build());
+                        requestElection(target, leader, getRatisMember(leader).getStatus());
                     }
                     return leader == target;
                 });
+    }
+
+    /** Makes {@code target} a candidate without a pre-vote. {@code status} is that of {@code leader}. */
+    @CanIgnoreReturnValue
+    StartLeaderElectionReplyProto requestElection(int target, int leader, MemberStatus status) throws IOException {
+        return getRatisMember(target)
+                .handleTransfer(StartLeaderElectionRequestProto.newBuilder()
+                        .setServerRequest(RaftRpcRequestProto.newBuilder()
+                                .setRequestorId(
+                                        KnownMembership.toPeer(leader).getId().toByteString())
+                                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(
+                                        UUID.nameUUIDFromBytes("test".getBytes(StandardCharsets.UTF_8))))))
+                        .setLeaderLastEntry(TermIndex.valueOf(status.getLastEntryTerm(), status.getLastEntryIndex())
+                                .toProto())
+                        .build());
     }
 
     int waitForLeader() {

@@ -68,6 +68,8 @@ class TermFileTest {
                 assertThatThrownBy(() -> member.handleAppend(heartbeat).join())
                         .matches(StorageRepair::isFileSystemFailure);
                 assertThat(path).hasContent(previousContent);
+                assertThat(previousContent)
+                        .contains("term=" + member.getStatus().getTerm() + "\n");
                 Files.delete(link);
             }
         } finally {

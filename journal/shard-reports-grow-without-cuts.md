@@ -9,7 +9,6 @@ the controllers, its followers kept the writes going, so its work grew with the 
 
 **Cost.** A backlog takes one cut for each 1,024 entries.
 
-**Open.** The node's heap still grows by one summary for each entry, because only the controllers tell it what it may compact.
-`ShardStateTest.heapDoesNotGrowWhileNoCutArrives` counts the summaries, and is expected to fail. No fix was tried.
+The node's heap still grew by one summary for each entry, [until 0.6.0](log-load-in-wide-clusters.md).
 
 **Test.** `ShardStateTest.reportDoesNotGrowWhileNoCutArrives`.

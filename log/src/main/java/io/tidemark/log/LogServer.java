@@ -139,7 +139,7 @@ public final class LogServer implements AutoCloseable {
     private void compactLog(LogShard shard) throws IOException {
         HostedShard hosted = shards.get(shard.getId());
         if (hosted != null) {
-            hosted.member().compactLog(shard.getTruncatedIndex());
+            hosted.member().compactLog(shard);
         }
     }
 

@@ -287,7 +287,8 @@ final class LogWriter {
                 .setWriterId(writerId)
                 .setNumber(++batchCount)
                 .build();
-        PendingBatch batch = new PendingBatch(appender.getShardId(), id, records, latestTs, nowNanos);
+        PendingBatch batch =
+                new PendingBatch(LogFormat.getShard(view, appender.getShardId()), id, records, latestTs, nowNanos);
         batches.put(batch, appender);
         Collections.rotate(appenders.subList(appenders.indexOf(appender), appenders.size()), -1);
         appender.addBatch(batch);

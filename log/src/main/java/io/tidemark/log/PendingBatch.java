@@ -9,6 +9,7 @@ import io.tidemark.api.cluster.ControllerClient.CutPage;
 import io.tidemark.api.log.PatchConflictException;
 import io.tidemark.api.proto.BatchRevocation;
 import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ShardRange;
 import io.tidemark.log.proto.AppendReply;
 import io.tidemark.log.proto.Batch;
@@ -53,13 +54,17 @@ final class PendingBatch {
     private AppendReply reply = AppendReply.getDefaultInstance();
 
     /** {@code latestTs} is a cut that is already committed, so every record commits above it. */
-    PendingBatch(int shardId, BatchId id, List<PendingRecord> records, long latestTs, long createdNanos) {
-        this.shardId = shardId;
+    PendingBatch(LogShard shard, BatchId id, List<PendingRecord> records, long latestTs, long createdNanos) {
+        this.shardId = shard.getId();
         this.windowMicros = computeWindowMicros(records, createdNanos);
-        this.batch = LogFormat.buildBatch(
-                id,
-                latestTs + windowMicros,
-                records.stream().map(PendingRecord::record).toList());
+        this.batch =
+                LogFormat.buildBatch(
+                                id,
+                                latestTs + windowMicros,
+                                records.stream().map(PendingRecord::record).toList())
+                        .toBuilder()
+                        .setTruncatedIndex(shard.getTruncatedIndex())
+                        .build();
         this.records = records;
         this.createdNanos = createdNanos;
         this.scannedTs = latestTs;

@@ -26,10 +26,13 @@ final class ShardAppender {
     /** A batch without a reply for this long is late: it triggers probes and a penalty. */
     static final long SLOW_APPEND_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
-    /** After a late batch, other shards are preferred for this multiple of its latency, so few writes meet a slow one. */
+    /** The latencies of late batches add up, and the sum decays in this multiple of itself, so few writes meet a slow shard. */
     private static final int PENALTY_FACTOR = 100;
 
-    private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(60);
+    /** Only the sum above this counts, because all writers see one stall, and would all leave the shard for it. */
+    private static final long TOLERATED_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(100);
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
     private static final long FORWARD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -55,12 +58,14 @@ final class ShardAppender {
     // The time of the first probe since a leader's last direct reply.
     private @Nullable Long leaderSilenceStartNanos;
     private long penaltyEndNanos;
+    private long penalizedThroughNanos;
 
     ShardAppender(int shardId, Transport transport, LongSupplier nanoClock) {
         this.shardId = shardId;
         this.transport = transport;
         this.nanoClock = nanoClock;
         this.penaltyEndNanos = nanoClock.getAsLong();
+        this.penalizedThroughNanos = penaltyEndNanos;
     }
 
     int getShardId() {
@@ -80,12 +85,12 @@ final class ShardAppender {
         return leader != null;
     }
 
-    /** Returns the age of the oldest unanswered batch, plus what remains of the latency of the last late one. */
+    /** Returns the age of the oldest unanswered batch, plus what remains of the latencies of late ones. */
     long estimateDelayNanos(long nowNanos) {
         long ageNanos = recipients.isEmpty()
                 ? 0
                 : nowNanos - recipients.firstEntry().getKey().getCreatedNanos();
-        return ageNanos + Math.max(0, penaltyEndNanos - nowNanos) / PENALTY_FACTOR;
+        return ageNanos + Math.max(0, (penaltyEndNanos - nowNanos) / PENALTY_FACTOR - TOLERATED_LATENCY_NANOS);
     }
 
     void addBatch(PendingBatch batch) {
@@ -191,8 +196,11 @@ final class ShardAppender {
     void penalizeIfLate(PendingBatch batch) {
         if (isLate(batch)) {
             long nowNanos = nanoClock.getAsLong();
-            long penaltyNanos = Math.min(MAX_PENALTY_NANOS, PENALTY_FACTOR * (nowNanos - batch.getCreatedNanos()));
-            penaltyEndNanos = nowNanos + Math.max(penaltyNanos, penaltyEndNanos - nowNanos);
+            // Batches that waited for the same stall count once.
+            long latencyNanos = Math.min(nowNanos - batch.getCreatedNanos(), nowNanos - penalizedThroughNanos);
+            long penaltyNanos = Math.max(0, penaltyEndNanos - nowNanos) + PENALTY_FACTOR * latencyNanos;
+            penaltyEndNanos = nowNanos + Math.min(MAX_PENALTY_NANOS, penaltyNanos);
+            penalizedThroughNanos = nowNanos;
         }
     }
 

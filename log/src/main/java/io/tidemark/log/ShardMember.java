@@ -41,7 +41,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     /** An entry above this size is a single large write. */
     static final int LARGE_ENTRY_BYTES = 2 * LogWriter.MAX_BATCH_BYTES;
 
-    /** Subscribers that a lagging member sends to the leader never return, so one pause must not count as lag. */
+    /** A lagging member sends all its subscribers to the leader, so one pause must not count as lag. */
     private static final int MAX_LAGGING_CHECK_COUNT = 10;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardMember.class);
@@ -149,8 +149,10 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
                     .withDescription("Log shard " + shardId + " has compacted entries above index " + afterIndex)
                     .asRuntimeException();
         }
-        EntryPage.Builder page =
-                EntryPage.newBuilder().setThroughIndex(afterIndex).setPreferredMember(findPreferredMember());
+        EntryPage.Builder page = EntryPage.newBuilder()
+                .setThroughIndex(afterIndex)
+                .setAppliedIndex(getAppliedIndex())
+                .setPreferredMember(findPreferredMember());
         long readBytes = 0;
         long pageBytes = 0;
         for (EntrySummary entry : entries) {
@@ -275,8 +277,8 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     }
 
     /** Deletes the entries that the controller has released. Blocks. */
-    void compactLog(long truncatedIndex) throws IOException {
-        Checkpoint checkpoint = state.buildCheckpoint(truncatedIndex);
+    void compactLog(LogShard shard) throws IOException {
+        Checkpoint checkpoint = state.buildCheckpoint(state.findTruncatedIndex(shard));
         if (checkpoint != null) {
             getRaftMember()
                     .compactLog(
@@ -291,7 +293,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     void eraseRecords(LogShard shard) throws IOException {
         long targetIndex = controller.getView().getErasurePlan().getLogIndexesOrDefault(shardId, -1);
         if (getErasedIndex() < targetIndex && targetIndex <= shard.getTruncatedIndex()) {
-            compactLog(shard.getTruncatedIndex());
+            compactLog(shard);
         }
         eraser.eraseRecords(getRaftMember(), shard, targetIndex);
     }

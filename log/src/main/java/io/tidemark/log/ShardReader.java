@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one shard's entries in order from a member that pushes them, usually before their cut arrives. It starts at a
- * random member, which may name a better one, and leaves a member whose entries differ from the cut. Confined to one thread.
+ * random home member, and returns there unless a member names a better one, so that restarts do not collect all readers on
+ * one member. It leaves a member whose entries differ from the cut. Confined to one thread.
  */
 final class ShardReader implements AutoCloseable {
     private static final long SILENCE_TIMEOUT_MS = 300;
@@ -40,6 +41,7 @@ final class ShardReader implements AutoCloseable {
     private final RecordFilter filter;
     private final ConsumerEnvironment environment;
     private final MemberHealth health;
+    private final int homeIndex;
     private final Queue<Entry> entries = new ArrayDeque<>();
     /** Selected entries of the current range that match it. */
     private final Queue<Entry> verifiedEntries = new ArrayDeque<>();
@@ -63,8 +65,8 @@ final class ShardReader implements AutoCloseable {
     private long streamAfterIndex;
     private @Nullable Probe probe;
 
-    /** A stream without entries, whose first page shows that {@code member} is reachable. */
-    private record Probe(String member, PageStream stream) {}
+    /** A stream without entries, whose first page shows that {@code member} is reachable, and whether it has {@code neededIndex}. */
+    private record Probe(String member, PageStream stream, long neededIndex) {}
 
     ShardReader(
             Supplier<LogShard> latestShard, RecordFilter filter, ConsumerEnvironment environment, MemberHealth health) {
@@ -74,7 +76,8 @@ final class ShardReader implements AutoCloseable {
         this.environment = environment;
         this.health = health;
         this.slowLinkEndNanos = environment.readNanos();
-        this.memberIndex = environment.chooseMemberIndex(shard.getMembersCount());
+        this.homeIndex = environment.chooseMemberIndex(shard.getMembersCount());
+        this.memberIndex = homeIndex;
     }
 
     /**
@@ -192,40 +195,48 @@ final class ShardReader implements AutoCloseable {
     }
 
     private boolean redirectToPreferredMember() throws InterruptedException {
-        int preferredIndex = shard.getMembersList().indexOf(preferredMember);
-        if (preferredIndex < 0
-                || preferredIndex == memberIndex
-                || hasPrefetchedEvent()
-                || health.isSlow(preferredMember)) {
+        boolean isReturningHome = preferredMember.isEmpty();
+        String target = isReturningHome ? shard.getMembers(homeIndex % shard.getMembersCount()) : preferredMember;
+        int targetIndex = shard.getMembersList().indexOf(target);
+        if (targetIndex < 0 || targetIndex == memberIndex || health.isSlow(target)) {
             return false;
         }
-        Long failedNanos = failureNanos.get(preferredMember);
-        Long timeoutNanos = health.findTimeoutNanos(preferredMember);
+        // Pages can always precede their cuts, so a return cannot wait for a moment without one.
+        if (!isReturningHome && hasPrefetchedEvent()) {
+            return false;
+        }
+        Long failedNanos = failureNanos.get(target);
+        Long timeoutNanos = health.findTimeoutNanos(target);
         if (timeoutNanos != null && (failedNanos == null || timeoutNanos - failedNanos > 0)) {
             // The reply to a probe may be older than the other shard's timeout.
             cancelProbe();
-            failureNanos.put(preferredMember, timeoutNanos);
+            failureNanos.put(target, timeoutNanos);
         }
-        if (failureNanos.containsKey(preferredMember) && (isPenalized(preferredMember) || !probePreferredMember())) {
+        if ((isReturningHome || failureNanos.containsKey(target)) && (isPenalized(target) || !probeMember(target))) {
             return false;
         }
         close();
-        memberIndex = preferredIndex;
+        memberIndex = targetIndex;
         return true;
     }
 
-    /** Returns true once the member has replied. Does not wait, because a silence timeout for each shard would stall the consumer. */
-    private boolean probePreferredMember() throws InterruptedException {
-        if (probe == null || !probe.member().equals(preferredMember)) {
+    /**
+     * Returns true once {@code member} has replied, and is preferred or caught up. Does not wait, because a silence timeout for
+     * each shard would stall the consumer.
+     */
+    private boolean probeMember(String member) throws InterruptedException {
+        if (probe == null || !probe.member().equals(member)) {
             cancelProbe();
-            probe = new Probe(preferredMember, openStream(preferredMember, Long.MAX_VALUE));
+            probe = new Probe(member, openStream(member, Long.MAX_VALUE), verifiedIndex);
         }
+        long neededIndex = probe.neededIndex();
         Event event = probe.stream().pollEvent(0);
         if (event != null) {
             cancelProbe();
-            failureNanos.put(preferredMember, environment.readNanos());
+            failureNanos.put(member, environment.readNanos());
         }
-        return event instanceof Event.Page;
+        return event instanceof Event.Page(EntryPage page)
+                && (member.equals(preferredMember) || page.getAppliedIndex() >= neededIndex);
     }
 
     private void cancelProbe() {

@@ -84,10 +84,14 @@ final class ShardState {
     private Checkpoint base = new Checkpoint(0, -1, ShardSnapshot.getDefaultInstance());
     private long nextSequence;
     private long maxDeadlineTs;
+    private long writerTruncatedIndex = -1;
 
     synchronized AppendReply applyBatch(long term, long index, Batch batch) {
         LogFormat.checkVersion(batch.getFormatVersion());
         maxDeadlineTs = Math.max(maxDeadlineTs, batch.getCommitDeadlineTs());
+        if (batch.hasTruncatedIndex()) {
+            writerTruncatedIndex = batch.getTruncatedIndex();
+        }
         boolean isExpired = isExpired(batch.getCommitDeadlineTs(), maxDeadlineTs);
         boolean isNew = !isExpired && !acceptedBatches.containsKey(batch.getId());
         EntrySummary entry = new EntrySummary(
@@ -208,6 +212,16 @@ final class ShardState {
                 .build();
     }
 
+    /**
+     * Returns the last entry that the controllers have released. If {@code shard} is far behind the log, this node receives no
+     * cuts, and the writer of the latest batch has a newer view.
+     */
+    synchronized long findTruncatedIndex(LogShard shard) {
+        return getAppliedIndex() - shard.getSequencedIndex() > MAX_REPORT_ENTRY_COUNT
+                ? Math.max(shard.getTruncatedIndex(), writerTruncatedIndex)
+                : shard.getTruncatedIndex();
+    }
+
     /** Returns the state as of the last entry through {@code throughIndex}, or null if that is already compacted. */
     synchronized @Nullable Checkpoint buildCheckpoint(long throughIndex) {
         List<EntrySummary> prefix = entries.subList(0, countEntriesThrough(throughIndex));
@@ -239,6 +253,7 @@ final class ShardState {
         // Raft may have installed a newer snapshot since the checkpoint was built.
         if (checkpoint.index() > base.index()) {
             entries.subList(0, countEntriesThrough(checkpoint.index())).clear();
+            growths.discardGrowths(checkpoint.index());
             base = checkpoint;
         }
     }

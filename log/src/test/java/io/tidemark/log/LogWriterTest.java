@@ -261,6 +261,32 @@ class LogWriterTest {
     }
 
     @Test
+    void oneBriefStallLeavesAShardItsShareOfTheBatches() {
+        WriterSimulation simulation = simulateLoad(5, 10_000);
+        Shard stalled = simulation.shards.getFirst();
+        simulation.scheduleAction(1_000, () -> stalled.commitDelayMs = 300);
+        simulation.scheduleAction(1_200, () -> stalled.commitDelayMs = 3);
+        simulation.runUntil(12_000);
+
+        assertThat(stalled.log)
+                .hasSizeGreaterThan(simulation.shards.getLast().log.size() * 9 / 10);
+    }
+
+    @Test
+    void aBatchCarriesTheTruncatedIndexOfItsShard() {
+        WriterSimulation simulation = simulateLoad(5, 2_000);
+        simulation.scheduleAction(
+                1_000,
+                () -> simulation.controller.truncateLog(
+                        simulation.controller.getLatestCut().getTs()));
+        simulation.runUntil(3_000);
+
+        assertThat(simulation.shards.getLast().log.getLast().getTruncatedIndex())
+                .isPositive()
+                .isEqualTo(simulation.controller.getLogShards().getLast().getTruncatedIndex());
+    }
+
+    @Test
     void spacesBatchesUnderLoad() {
         WriterSimulation simulation = simulateLoad(1, 2_000);
 

@@ -33,6 +33,19 @@ class ShardReaderTest {
         assertThat(readEntries(30)).isEqualTo(LEADER);
     }
 
+    @Test
+    void oneOfManyReadersReturnsToItsHomeMemberOnceThatHasCaughtUp() throws InterruptedException {
+        network.preferredMember = "";
+        assertThat(readEntries(200)).isNotEqualTo(LEADER);
+
+        network.isLeaderReachable = true;
+        assertThat(readEntries(100)).isNotEqualTo(LEADER);
+
+        network.appliedIndex = Long.MAX_VALUE;
+        assertThat(readEntries(30)).isEqualTo(LEADER);
+        assertThat(network.timeoutCount).isEqualTo(1);
+    }
+
     /** Reads ten entries a second, and returns the member that sent the last. */
     private String readEntries(int entryCount) throws InterruptedException {
         Entry entry = null;
@@ -54,6 +67,8 @@ class ShardReaderTest {
 
     private static final class Network implements ConsumerEnvironment {
         boolean isLeaderReachable;
+        String preferredMember = LEADER;
+        long appliedIndex;
         int timeoutCount;
         private long nowMs;
 
@@ -69,7 +84,9 @@ class ShardReaderTest {
                         sleepMillis(timeoutMs);
                         return null;
                     }
-                    EntryPage.Builder page = EntryPage.newBuilder().setPreferredMember(LEADER);
+                    EntryPage.Builder page = EntryPage.newBuilder()
+                            .setPreferredMember(preferredMember)
+                            .setAppliedIndex(appliedIndex);
                     if (index < Long.MAX_VALUE) {
                         page.addEntriesBuilder()
                                 .setIndex(++index)

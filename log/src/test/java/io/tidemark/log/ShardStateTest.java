@@ -4,12 +4,12 @@ import static io.tidemark.log.TestRecords.buildRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.log.ShardState.Checkpoint;
 import io.tidemark.log.proto.AppendReply;
 import io.tidemark.log.proto.Batch;
 import io.tidemark.log.proto.BatchId;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -76,22 +76,49 @@ class ShardStateTest {
         assertThat(state.buildReport(7, 4)).isNull();
     }
 
-    /** The member applies one entry a second for a day. Only a cut would tell it which of them it may compact. */
+    /** The member applies one entry a second for a day, and the controllers retain an hour. */
     @Test
-    @ExpectedFailure(bug = "log/heap_grows_without_cuts", message = "the entry summaries on the heap")
     void heapDoesNotGrowWhileNoCutArrives() {
         ShardState state = new ShardState();
+        LogShard staleShard = LogShard.newBuilder()
+                .setSequencedIndex(-1)
+                .setTruncatedIndex(-1)
+                .build();
         List<Integer> summaryCounts = new ArrayList<>();
+        long compactedIndex = -1;
         for (int index = 1; index <= 86_400; index++) {
-            state.applyBatch(1, index, buildBatch(index, index * 1_000_000L, 0));
+            state.applyBatch(
+                    1,
+                    index,
+                    buildBatch(index, index * 1_000_000L, 0).toBuilder()
+                            .setTruncatedIndex(Math.max(-1, index - 3_600))
+                            .build());
+            Checkpoint checkpoint =
+                    index % 60 == 0 ? state.buildCheckpoint(state.findTruncatedIndex(staleShard)) : null;
+            if (checkpoint != null) {
+                state.discardEntries(checkpoint);
+                compactedIndex = checkpoint.index();
+            }
             if (index % 43_200 == 0) {
-                summaryCounts.add(state.listEntries(-1, Integer.MAX_VALUE).size());
+                summaryCounts.add(
+                        state.listEntries(compactedIndex, Integer.MAX_VALUE).size());
             }
         }
 
-        assertThat(summaryCounts.getLast())
-                .as("the entry summaries on the heap")
-                .isLessThanOrEqualTo(summaryCounts.getFirst());
+        assertThat(summaryCounts).as("the entry summaries on the heap").containsExactly(3_600, 3_600);
+    }
+
+    @Test
+    void aMemberThatReceivesCutsIgnoresTheTruncatedIndexOfAWriter() {
+        ShardState state = new ShardState();
+        state.applyBatch(
+                1, 9, buildBatch(1, 10, 0).toBuilder().setTruncatedIndex(8).build());
+
+        assertThat(state.findTruncatedIndex(LogShard.newBuilder()
+                        .setSequencedIndex(8)
+                        .setTruncatedIndex(2)
+                        .build()))
+                .isEqualTo(2);
     }
 
     @Test

@@ -213,8 +213,7 @@ final class SimulatedShards implements ConsumerEnvironment {
 
         void compactLog() {
             try {
-                state.compactLog(LogFormat.getShard(controller, shard.description.getId())
-                        .getTruncatedIndex());
+                state.compactLog(LogFormat.getShard(controller, shard.description.getId()));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

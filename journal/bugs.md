@@ -9,8 +9,6 @@ and D numbers are disagreements between documents.
 |---|---|---|
 | `restore_before_loss_drops_patched_documents`; no fix was attempted | `AcceptedLossTest` | [entry](restore-before-loss-drops-patched-documents.md) |
 | `store_copy_outlasts_erasure_delay`, under a tight `max_erasure_delay`; it conflicts with P9 | `CheckpointWriterTest` | [entry](slow-store-copy.md) |
-| A return to a backup with a slow wall clock, if no node has evidence; no fix is possible | `ClockFailoverTest` | [entry](restore-with-slow-clock.md) |
-| K10, the rest: foreign log disks of 0.3.0 that match by coincidence; no fix is possible | `ShardProvenanceTest` | [entry](k10-foreign-log-disks-confirm-each-other.md) |
 | `import_older_delete_wins`, the rest: rows that an earlier release imported; no fix is possible | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
 | `accepted_loss_drops_surviving_versions`, if the `rows` file with the version is lost; no fix was attempted | `AcceptedLossTest` | [entry](accepted-loss-drops-surviving-versions.md) |
 | `restore_across_upgrade_loses_history`, the rest: history that 0.4.0 wrote after a loss in the same collection; no fix was attempted | `AcceptedLossTest` | [entry](restore-across-upgrade-loses-history.md) |
@@ -23,9 +21,7 @@ and D numbers are disagreements between documents.
 | K57, the rest: other collections' writes end the pinned feed of a collection with writes | `ErasuresTest` | [entry](k57-other-writes-end-pinned-feed.md) |
 | K46: a new cluster lacks its later capacity | `NewClusterTest` | [entry](r2-new-cluster.md) |
 | K48: latency in overload; the test covers writes, and a fix was reverted | `WriteCreditsTest` | [entry](k48-commit-latency-in-overload.md) |
-| A second return to a backup with slow clocks is not confirmed after an election | `RollbackGuardTest` | [entry](slow-clock-restore-not-confirmed.md) |
 | `purge_fills_disk_and_stops_writes`, the rest: a partition that is larger than the space above the minimum | `RewriteAdmissionTest` | [entry](purge-fills-disk.md) |
-| A log node's heap grows without cuts | `ShardStateTest` | [entry](shard-reports-grow-without-cuts.md) |
 | Queries with permits bypass a merger's quota | `MergerBacklogTest` | [entry](received-results-exhaust-broker.md) |
 | A mixed batch counts as its first collection's upload; also [`mixed_batch_uploads_refuse_scan`](mixed-batch-uploads-refuse-scan.md) | `BatchUploadTest` | [entry](batch-uploads-share-one-quota.md) |
 | K51: an import delays other searches | `SearchBesideImportTest` | [entry](k51-import-delays-searches.md) |
@@ -309,6 +305,9 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | A suspended broker could answer stale | [entry](suspended-broker.md) |
 | HTTPS connections waited for reverse DNS | [entry](https-waits-for-reverse-dns.md) |
 | A broker's warm-up competed with clients | [entry](warm-up-competes-with-clients.md) |
+| A feed skipped writes after a restore with slow clocks; a second restore was not confirmed; K10, the rest | [entry](rollbacks-and-foreign-disks.md) |
+| No leader on slow disks; a member reported a term that it had not stored | [entry](elections-on-slow-disks.md) |
+| The log's load collected on one member; a log node's heap grew without cuts | [entry](log-load-in-wide-clusters.md) |
 | K6: `recover` now fails if it restored a part of a request | [entry](recover-after-repair-omits-documents.md) |
 | K10 | [entry](k10-foreign-log-disks-confirm-each-other.md) |
 | The repair of an ordinary segment that spans a loss ended snapshots | [entry](k56-repair-ends-pinned-snapshot.md) |
@@ -428,7 +427,6 @@ New leads, not followed up:
 - With `log_retention=2s`, two older copies of the store left a live segment lost although a pin held the log.
 - The control of `operator/log_hold_ends_during_restore` once timed out in its setup, waiting for the log's truncation.
 - A merge's native memory grows with its rows.
-- A member can report a term that it failed to store, and restart with a lower one. A peer's guard may then refuse the leader until an election.
 - A reader that named the bucket by another endpoint once exited as a stale copy while repairable objects were missing.
 - The controllers' list of retired objects grows while the store refuses deletes.
 - A damaged segment holds the log, so the controller's memory limit may eventually stop all writes.

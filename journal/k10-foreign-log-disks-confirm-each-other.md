@@ -26,3 +26,5 @@ first cluster's had it received B, and it must then open. `ShardProvenanceTest` 
 
 **Cost.** A log node without an id reads its log three times, once in its life. If no member of its shards has an id, it waits for all of them. Its own
 disk is refused if most retained writes were void, or if it and the other members have only writes that were never sequenced; the message names the remedy.
+
+**Later.** Release 0.6.0 [replaced this](rollbacks-and-foreign-disks.md).

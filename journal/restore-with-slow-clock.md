@@ -21,3 +21,5 @@ would not do as the bound, because idle cuts advance a consumer.
 position P. Restore all disks, start with the clocks at C again, and write B. Every input of the second run equals that of a first run, in which P can be issued
 and must then be served. `after_ts` is a plain integer, so the two consumers of P send the same bytes. Random timestamps would only make a collision less likely, and
 they must stay close to Unix time. `ClockFailoverTest.aReturnToABackupWithASlowWallClockSkipsEveryAbandonedTimestamp` is that case, and is an expected failure.
+
+**Later.** Release 0.6.0 [replaced this](rollbacks-and-foreign-disks.md).

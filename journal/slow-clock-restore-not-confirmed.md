@@ -21,3 +21,5 @@ the controllers, it cannot tell this from a rollback to a copy of an earlier ret
 
 **Test.** `RollbackGuardTest.anEmptyIndexerWithASlowClockConfirmsASecondReturnToABackup`. The open case is
 `aConfirmationWithASlowClockReleasesANodeAfterARestartOfTheControllers`, an expected failure.
+
+**Later.** Release 0.6.0 [replaced this](rollbacks-and-foreign-disks.md).

@@ -3,6 +3,7 @@
 import os
 import ssl
 import threading
+from collections import OrderedDict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, Self, Unpack, cast
 from urllib.parse import quote, urlencode
@@ -15,6 +16,7 @@ from tidemark._writes import WriteSender
 _DEFAULT_READ_TIMEOUT_MS = 1000
 _DEFAULT_SCAN_TIMEOUT_MS = 30_000
 _DEFAULT_PIN_TTL_MS = 600_000
+_MAX_FEED_PAGE_COUNT = 16_384
 _COMMIT_SLOT_COUNT = 1024
 
 
@@ -46,6 +48,8 @@ class Client:
         # Collections share slots, which bounds memory. A collision only makes a read wait for a later write.
         self._commit_timestamps = [0] * _COMMIT_SLOT_COUNT
         self._commit_lock = threading.Lock()
+        self._epoch_ids_by_ts: OrderedDict[int, str] = OrderedDict()
+        self._epoch_lock = threading.Lock()
 
     def __enter__(self) -> Self:
         return self
@@ -136,9 +140,20 @@ class Client:
         """Yields every document at one snapshot. A scan that outlasts the snapshot retention needs a pin."""
         return self._follow_cursors(collection, "/scan", {"timeout_ms": _DEFAULT_SCAN_TIMEOUT_MS, **options})
 
-    def get_changes(self, collection: str, after_ts: int, limit: int = 1000) -> models.ChangesResponse:
-        path = _format_path(collection, "/changes?" + urlencode({"after_ts": after_ts, "limit": limit}))
-        return cast(models.ChangesResponse, self._transport.execute_call("GET", path))
+    def get_changes(
+        self, collection: str, after_ts: int, limit: int = 1000, *, epoch_id: str | None = None
+    ) -> models.ChangesResponse:
+        """`epoch_id` is that of the page which `after_ts` comes from. The client remembers it for its recent pages."""
+        epoch_id = epoch_id or self._epoch_ids_by_ts.get(after_ts)
+        parameters = {"after_ts": after_ts, "limit": limit, **({"epoch_id": epoch_id} if epoch_id else {})}
+        path = _format_path(collection, "/changes?" + urlencode(parameters))
+        page = cast(models.ChangesResponse, self._transport.execute_call("GET", path))
+        if "epoch_id" in page:
+            with self._epoch_lock:
+                self._epoch_ids_by_ts[page["through_ts"]] = page["epoch_id"]
+                if len(self._epoch_ids_by_ts) > _MAX_FEED_PAGE_COUNT:
+                    self._epoch_ids_by_ts.popitem(last=False)
+        return page
 
     def create_pin(
         self, *, ttl_ms: int = _DEFAULT_PIN_TTL_MS, snapshot_ts: int | None = None, hold_changes: bool | None = None

@@ -199,6 +199,7 @@ class Change(TypedDict):
 class ChangesResponse(TypedDict):
     changes: list[Change]
     through_ts: int
+    epoch_id: NotRequired[str]
 
 
 class Pin(TypedDict):

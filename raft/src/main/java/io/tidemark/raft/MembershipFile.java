@@ -36,12 +36,6 @@ public final class MembershipFile {
         }
     }
 
-    void deleteFile() throws IOException {
-        Files.deleteIfExists(path);
-        StorageSync.syncPath(directory);
-        storedVersion = 0;
-    }
-
     /** Does nothing unless the version is above the stored one. */
     public void writeMembership(GroupMembership membership) throws IOException {
         if (membership.getVersion() > storedVersion) {

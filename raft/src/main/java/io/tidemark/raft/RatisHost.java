@@ -61,12 +61,6 @@ public final class RatisHost implements RaftHost {
         StorageRepair.deleteDirectory(getDirectory(groupName));
     }
 
-    /** Deletes the files and the stored membership of a group that does not run, so that its name can be used again. */
-    public static void deleteGroup(Path directory) throws IOException {
-        StorageRepair.deleteDirectory(directory);
-        new MembershipFile(directory.resolveSibling(""), directory.getFileName().toString()).deleteFile();
-    }
-
     private Path getDirectory(String groupName) {
         return context.getConfig().dataDirectory().resolve("raft").resolve(groupName);
     }

@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class StoredRaftLog {
     private static final Pattern SNAPSHOT_NAME = Pattern.compile("snapshot\\.\\d+_\\d+");
 
-    public record StoredCommand(long term, long index, ByteString command) {}
-
     private StoredRaftLog() {}
 
     /** Returns the state in the latest snapshot, or null. */
@@ -41,17 +39,11 @@ public final class StoredRaftLog {
 
     /** Passes the commands to {@code consumer} in log order, including those that are not committed. */
     public static void readCommands(Path directory, Consumer<ByteString> consumer) throws IOException {
-        readEntries(directory, entry -> consumer.accept(entry.command()));
-    }
-
-    /** As {@link #readCommands}, with each command's position. */
-    public static void readEntries(Path directory, Consumer<StoredCommand> consumer) throws IOException {
         for (StoredSegment segment : listSegments(directory)) {
             try {
                 segment.readEntries(entry -> {
                     if (entry.hasStateMachineLogEntry()) {
-                        consumer.accept(new StoredCommand(
-                                entry.getTerm(), entry.getIndex(), StateMachineAdapter.getCommand(entry)));
+                        consumer.accept(StateMachineAdapter.getCommand(entry));
                     }
                 });
             } catch (IOException | RuntimeException failure) {

@@ -194,7 +194,6 @@ public final class NodeCommand implements Callable<Integer> {
         // Last, because only this role waits for the object store.
         if (roles.contains(Role.INDEXER)) {
             ObjectStore store = storeOwnership.openForWriting();
-            rollbackGuard.awaitStoreCheck();
             Indexer.start(context, controller, log, store);
         }
     }

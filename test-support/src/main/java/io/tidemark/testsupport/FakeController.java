@@ -13,6 +13,7 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.api.proto.ErasureStatus;
 import io.tidemark.api.proto.Garbage;
@@ -47,6 +48,7 @@ public class FakeController implements ControllerClient, ClusterView {
 
     public volatile List<Assignment> assignments = List.of();
     public volatile List<ClusterStatus.Node> nodes = List.of();
+    public volatile EpochHistory epochHistory = EpochHistory.getDefaultInstance();
     public volatile long gcHorizonTs;
     public volatile boolean isIndexingPaused;
     public volatile boolean isControllerMemoryLow;
@@ -335,6 +337,11 @@ public class FakeController implements ControllerClient, ClusterView {
     @Override
     public List<Long> listPublishedTimestamps(long collectionId) {
         return publishedTimestamps.getOrDefault(collectionId, List.of());
+    }
+
+    @Override
+    public EpochHistory getEpochHistory() {
+        return epochHistory;
     }
 
     @Override

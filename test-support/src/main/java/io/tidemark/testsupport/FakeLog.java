@@ -125,7 +125,8 @@ public final class FakeLog implements LogClient {
                 .filter(change -> change.record().getCollectionId() == collectionId && change.commitTs() > afterTs)
                 .limit(limit)
                 .toList();
-        return new ChangePage(page, page.size() == limit ? page.getLast().commitTs() : getLatestTs());
+        return new ChangePage(
+                page, page.size() == limit ? page.getLast().commitTs() : Math.max(afterTs, getLatestTs()));
     }
 
     @Override

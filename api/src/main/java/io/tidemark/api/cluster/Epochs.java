@@ -7,6 +7,7 @@ import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.ObservedHistory;
 import io.tidemark.api.proto.TimestampRange;
+import java.util.HexFormat;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,13 +33,12 @@ public final class Epochs {
         return HistoryPosition.newBuilder()
                 .setTs(ts)
                 .setEpochId(findEpochId(history, ts))
-                .setRestoreVersion(history.getRestoreVersion())
                 .build();
     }
 
     /**
      * Throws {@code snapshot_expired} if a restart skipped {@code ts}. Restored controllers cannot tell a restart from
-     * a return to a backup, after which {@code ts} names a state that they lack.
+     * a restore of their disks, after which {@code ts} names a state that they lack.
      */
     public static void checkNotSkipped(EpochHistory history, String fieldName, long ts) {
         TimestampRange skip = findSkip(history, ts);
@@ -47,8 +47,34 @@ public final class Epochs {
                     ErrorCode.SNAPSHOT_EXPIRED,
                     fieldName + " " + ts + " is not in the cluster's history, which skips from "
                             + skip.getAfterTs() + " to " + skip.getBeforeTs()
-                            + " because of a restart or a return to a backup; start again from a new snapshot");
+                            + " because of a restart or a restore of the disks; start again from a new snapshot");
         }
+    }
+
+    /**
+     * Throws {@code snapshot_expired} unless {@code history} continues what a feed consumer has read. The position's epoch is
+     * that of a page's end, so its timestamp may lie in an earlier one. Without an epoch, only a skip reveals a rollback.
+     *
+     * @param history must be up to date
+     */
+    public static void checkFeedPosition(EpochHistory history, HistoryPosition position) {
+        checkNotSkipped(history, "after_ts", position.getTs());
+        if (position.getEpochId() == 0) {
+            return;
+        }
+        for (Epoch epoch : history.getEpochsList().reversed()) {
+            if (epoch.getId() == position.getEpochId()) {
+                return;
+            } else if (epoch.getAfterTs() < position.getTs()) {
+                break;
+            }
+        }
+        throw new TidemarkException(
+                ErrorCode.SNAPSHOT_EXPIRED,
+                "after_ts " + position.getTs() + " with epoch_id "
+                        + HexFormat.of().toHexDigits(position.getEpochId())
+                        + " is not in the cluster's history, so it is from another cluster or from before a restore of"
+                        + " the disks; start again from a new snapshot");
     }
 
     /** Returns the first timestamp at or above {@code ts} that passes {@link #checkNotSkipped}. */

@@ -9,6 +9,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.query.Deadline;
 import io.tidemark.security.ApiKey;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -79,6 +80,19 @@ public record Exchange(
                             + values);
         }
         return OptionalLong.of(value);
+    }
+
+    public OptionalLong getHexadecimalParameter(String name) {
+        if (!query.contains(name)) {
+            return OptionalLong.empty();
+        }
+        List<String> values = query.all(name);
+        if (values.size() != 1 || !values.getFirst().matches("\\p{XDigit}{16}")) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Parameter '" + name + "' must be one string of 16 hexadecimal digits, but is " + values);
+        }
+        return OptionalLong.of(HexFormat.fromHexDigitsToLong(values.getFirst()));
     }
 
     public byte[] readBody() {

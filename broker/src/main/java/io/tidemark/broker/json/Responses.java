@@ -17,6 +17,7 @@ import io.tidemark.broker.search.DocumentService.DocumentCount;
 import io.tidemark.broker.search.DocumentService.Documents;
 import io.tidemark.broker.search.FieldSelection;
 import io.tidemark.broker.search.ScanPage;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -65,10 +66,13 @@ public final class Responses {
         };
     }
 
-    public static JsonBody describeChanges(ChangePage page) {
+    public static JsonBody describeChanges(ChangePage page, long epochId) {
         return json -> {
             writeObjects(json, "changes", page.changes(), change -> writeChange(json, change));
             json.writeNumberProperty("through_ts", page.throughTs());
+            if (epochId != 0) {
+                json.writeStringProperty("epoch_id", HexFormat.of().toHexDigits(epochId));
+            }
         };
     }
 

@@ -12,6 +12,7 @@ import io.tidemark.api.log.LogClient.ChangePage;
 import io.tidemark.api.log.PatchConflictException;
 import io.tidemark.api.proto.AcceptedLoss;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.WriteRecord;
@@ -70,11 +71,16 @@ public final class WriteService {
         }
     }
 
+    /** @param epochId that of the page's {@code throughTs}, or 0 if that is in the future or precedes all recorded epochs */
+    public record FeedPage(ChangePage page, long epochId) {}
+
     /** The name is resolved at a fresh cut, so that a lagging view cannot return the changes of a dropped collection. */
-    public ChangePage readChanges(String name, long afterTs, int limit, Deadline deadline, Reservation memory) {
+    public FeedPage readChanges(
+            String name, HistoryPosition position, int limit, Deadline deadline, Reservation memory) {
+        long afterTs = position.getTs();
         while (true) {
             Collection collection = collections.getCurrentCollection(name, deadline);
-            Epochs.checkNotSkipped(view.getEpochHistory(), "after_ts", afterTs);
+            Epochs.checkFeedPosition(view.getEpochHistory(), position);
             checkNotPublishedAfter(collection, afterTs);
             checkNoDropAfter(collection, afterTs);
             // The log refuses a truncated range with a message that does not name the loss.
@@ -88,9 +94,11 @@ public final class WriteService {
             // After a drop, through_ts could pass the first changes of a new collection of this name.
             if (collections.isCurrent(collection)) {
                 // The page may end beyond a skip that was committed during the read.
-                Epochs.checkNotSkipped(view.getEpochHistory(), "after_ts", afterTs);
+                Epochs.checkFeedPosition(view.getEpochHistory(), position);
                 checkNoLoss(collection, afterTs);
-                return page;
+                boolean isAssigned = page.throughTs() <= view.getLatestCut().getTs();
+                return new FeedPage(
+                        page, isAssigned ? Epochs.findEpochId(view.getEpochHistory(), page.throughTs()) : 0);
             }
         }
     }

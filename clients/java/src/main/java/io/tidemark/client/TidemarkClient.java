@@ -49,6 +49,7 @@ public final class TidemarkClient implements AutoCloseable {
     private final BrokerTransport transport;
     private final WriteSender writes;
     private final boolean readsOwnWrites;
+    private final FeedEpochs feedEpochs = new FeedEpochs();
     private final CommitTracker commits = new CommitTracker();
 
     public TidemarkClient(List<URI> brokers) {
@@ -201,18 +202,37 @@ public final class TidemarkClient implements AutoCloseable {
         return snapshotTs != null || cursor != null || (minTs != null && minTs >= commitTs) ? 0 : commitTs;
     }
 
-    /** Returns about {@code limit} write requests that committed after {@code afterTs}. */
+    /**
+     * Returns about {@code limit} write requests that committed after {@code afterTs}. If that is the end of a recent page of
+     * this client, the request also has that page's epoch id.
+     */
     public ChangesResponse getChanges(String collection, long afterTs, int limit) {
-        return executeRepeatable("GET", formatChangesPath(collection, afterTs, limit), null, ChangesResponse.class);
+        return getChanges(collection, afterTs, null, limit);
+    }
+
+    /**
+     * Continues from a stored position, which gets {@code snapshot_expired} if the cluster's history lacks it.
+     *
+     * @param epochId that of the page which {@code afterTs} comes from
+     */
+    public ChangesResponse getChanges(String collection, long afterTs, @Nullable String epochId, int limit) {
+        ChangesResponse page = executeRepeatable(
+                "GET", formatChangesPath(collection, afterTs, epochId, limit), null, ChangesResponse.class);
+        feedEpochs.recordPage(page);
+        return page;
     }
 
     /** Throws what {@link #getChanges} would throw for {@code afterTs}, without the download of a change. */
     public void checkChangesReadable(String collection, long afterTs) {
-        var _ = executeRepeatable("HEAD", formatChangesPath(collection, afterTs, 1), null, JsonNode.class);
+        var _ = executeRepeatable("HEAD", formatChangesPath(collection, afterTs, null, 1), null, JsonNode.class);
     }
 
-    private static String formatChangesPath(String collection, long afterTs, int limit) {
-        return formatPath(collection, "/changes?after_ts=" + afterTs + "&limit=" + limit);
+    private String formatChangesPath(String collection, long afterTs, @Nullable String epochId, int limit) {
+        String path = formatPath(collection, "/changes?after_ts=" + afterTs + "&limit=" + limit);
+        String knownEpochId = epochId != null ? epochId : feedEpochs.findEpochId(afterTs);
+        return knownEpochId == null
+                ? path
+                : path + "&epoch_id=" + URLEncoder.encode(knownEpochId, StandardCharsets.UTF_8);
     }
 
     /** Pins a snapshot that has every acknowledged write. A retry may leave a second pin, which ends with its TTL. */

@@ -52,15 +52,6 @@ public final class EpochLog {
                         .anyMatch(membership -> Memberships.getRole(membership) == Role.LOG);
     }
 
-    /** Unix time orders two restores of one backup, which a counter would not. */
-    public void confirmRestore(long unixTimeMicros, long ts, ViewUpdate.Builder changes) {
-        history = history.toBuilder()
-                .setRestoreVersion(Math.max(unixTimeMicros, history.getRestoreVersion() + 1))
-                .setRestoreTs(ts)
-                .build();
-        changes.setEpochHistory(history);
-    }
-
     public void addAbandonedRange(TimestampRange range, ViewUpdate.Builder changes) {
         EpochHistory.Builder extended = history.toBuilder().addAbandonedRanges(range);
         history = (extended.getAbandonedRangesCount() > MAX_EPOCH_COUNT ? extended.removeAbandonedRanges(0) : extended)

@@ -335,7 +335,7 @@ public final class ControllerState {
                 changes.setObjectStore(result.getObjectStore());
             }
             case REVOKE_BATCHES -> cutLog.revokeBatches(command.getRevokeBatches());
-            case CONFIRM_RESTORE -> epochs.confirmRestore(command.getConfirmRestore(), ts, changes);
+            case CONFIRM_RESTORE -> {}
             case REPORT_ABANDONED_RANGE -> epochs.addAbandonedRange(command.getReportAbandonedRange(), changes);
             case BEGIN_ATTEMPT ->
                 result.setAttemptId(

@@ -8,6 +8,7 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.Epoch;
 import io.tidemark.api.proto.EpochHistory;
+import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.controller.ControllerFixtures;
 import io.tidemark.controller.client.ClientProtocol;
@@ -16,7 +17,6 @@ import io.tidemark.controller.proto.ServerMessage;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.state.ControllerState;
 import io.tidemark.node.NodeConfig;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,34 +112,56 @@ class ClockFailoverTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 20, 90})
     void aReturnToABackupSkipsEveryAbandonedTimestamp(int backupAgeSeconds) {
-        checkReturnToBackup(backupAgeSeconds, 0);
+        Restore restore = restoreBackup(backupAgeSeconds, 0);
+
+        EpochHistory history = state.buildFullView(0).getEpochHistory();
+        assertThatThrownBy(() -> Epochs.checkNotSkipped(
+                        history, "after_ts", restore.abandoned().getTs()))
+                .hasMessageContaining("skips from " + restore.backup().getTs());
+        checkFeedPositions(restore);
     }
 
     @Test
-    @ExpectedFailure(bug = "operator/restore_with_slow_clock", message = "Expecting code to raise a throwable")
-    void aReturnToABackupWithASlowWallClockSkipsEveryAbandonedTimestamp() {
-        checkReturnToBackup(90, -60 * SECOND_MICROS);
+    void aRestoreWithASlowWallClockRefusesEveryAbandonedFeedPosition() {
+        Restore restore = restoreBackup(90, -60 * SECOND_MICROS);
+        assertThat(state.getLatestTs()).isLessThan(restore.abandoned().getTs());
+        checkFeedPositions(restore);
+
+        runTerm(90, leader);
+
+        assertThat(state.getLatestTs()).isGreaterThan(restore.abandoned().getTs());
+        checkFeedPositions(restore);
     }
 
-    private void checkReturnToBackup(int backupAgeSeconds, long wallClockOffsetMicros) {
+    private void checkFeedPositions(Restore restore) {
+        EpochHistory history = state.buildFullView(0).getEpochHistory();
+        assertThatThrownBy(() -> Epochs.checkFeedPosition(history, restore.abandoned()))
+                .hasMessageContaining("is not in the cluster's history");
+        Epochs.checkFeedPosition(history, restore.backup());
+        Epochs.checkFeedPosition(history, getLatestPosition());
+    }
+
+    private HistoryPosition getLatestPosition() {
+        return Epochs.getPosition(state.buildFullView(0).getEpochHistory(), state.getLatestTs());
+    }
+
+    /** The last positions of a backup, and of the history that its restore has abandoned. */
+    private record Restore(HistoryPosition backup, HistoryPosition abandoned) {}
+
+    private Restore restoreBackup(int backupAgeSeconds, long wallClockOffsetMicros) {
         runTerm(5, new Member());
         StateSnapshot backup = state.buildSnapshot();
         int backupEntryCount = log.size();
-        long backupTs = state.getLatestTs();
+        HistoryPosition backupPosition = getLatestPosition();
         runTerm(backupAgeSeconds, leader);
-        long abandonedTs = state.getLatestTs();
+        HistoryPosition abandonedPosition = getLatestPosition();
 
         state = new ControllerState(backup);
         log.subList(backupEntryCount, log.size()).clear();
         Member restored = new Member();
         restored.wallClockOffsetMicros = wallClockOffsetMicros;
         runTerm(3, restored);
-
-        EpochHistory history = state.buildFullView(0).getEpochHistory();
-        assertThatThrownBy(() -> Epochs.checkNotSkipped(history, "after_ts", abandonedTs))
-                .hasMessageContaining("skips from " + backupTs);
-        Epochs.checkNotSkipped(history, "after_ts", backupTs);
-        Epochs.checkNotSkipped(history, "after_ts", state.getLatestTs());
+        return new Restore(backupPosition, abandonedPosition);
     }
 
     @Test

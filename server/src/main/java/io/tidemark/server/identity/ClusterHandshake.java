@@ -9,7 +9,6 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.IdentityGrpc;
 import io.tidemark.api.proto.IdentityRequest;
 import io.tidemark.api.proto.NodeIdentity;
-import io.tidemark.api.proto.Writers.Evidence;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import java.io.IOException;
@@ -43,7 +42,7 @@ public final class ClusterHandshake {
     private final JoinPolicy policy;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
     private volatile boolean isConfirmed;
-    private volatile Evidence diskEvidence = Evidence.PENDING;
+    private volatile boolean hasClusterId;
 
     private ClusterHandshake(NodeContext context) throws IOException {
         this.context = context;
@@ -61,9 +60,9 @@ public final class ClusterHandshake {
         ClusterId storedId = handshake.stored.clusterId();
         if (storedId != null) {
             context.bindCluster(storedId);
-            handshake.diskEvidence = Evidence.CLUSTER_ID;
+            handshake.hasClusterId = true;
         }
-        context.addService(new IdentityService(context, handshake::hasControllerState, () -> handshake.diskEvidence));
+        context.addService(new IdentityService(context, handshake::hasControllerState, () -> handshake.hasClusterId));
         ClusterId chosenId = handshake.awaitChoice();
         if (chosenId.equals(ClusterId.UNASSIGNED)) {
             StoreOwnership.checkUnused(context.getConfig().objectStore());
@@ -87,8 +86,8 @@ public final class ClusterHandshake {
             isConfirmed = true;
         }
         if (stored.clusterId() == null) {
-            new ShardProvenance(context, controller).checkShards(evidence -> diskEvidence = evidence);
-            diskEvidence = Evidence.CLUSTER_ID;
+            new ShardProvenance(context, controller.getView()).checkShards();
+            hasClusterId = true;
         }
         context.confirmCluster(clusterId);
         stored.writeClusterId(clusterId);

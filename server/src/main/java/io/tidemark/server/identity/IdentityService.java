@@ -11,18 +11,17 @@ import io.tidemark.node.NodeContext;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /** Answers the questions by which other nodes find their cluster. */
 final class IdentityService extends IdentityGrpc.IdentityImplBase {
     private final NodeContext context;
     private final BooleanSupplier hasControllerState;
-    private final Supplier<Writers.Evidence> diskEvidence;
+    private final BooleanSupplier hasClusterId;
 
-    IdentityService(NodeContext context, BooleanSupplier hasControllerState, Supplier<Writers.Evidence> diskEvidence) {
+    IdentityService(NodeContext context, BooleanSupplier hasControllerState, BooleanSupplier hasClusterId) {
         this.context = context;
         this.hasControllerState = hasControllerState;
-        this.diskEvidence = diskEvidence;
+        this.hasClusterId = hasClusterId;
     }
 
     @Override
@@ -40,11 +39,12 @@ final class IdentityService extends IdentityGrpc.IdentityImplBase {
     public void listWriters(WritersRequest request, StreamObserver<Writers> observer) {
         Thread.startVirtualThread(() -> {
             try {
-                observer.onNext(Writers.newBuilder()
-                        .setEvidence(diskEvidence.get())
-                        .addAllWriterIds(ShardProvenance.readWriterIds(
-                                context.getConfig().dataDirectory(), request.getShardId()))
-                        .build());
+                Writers.Builder writers = Writers.newBuilder();
+                if (hasClusterId.getAsBoolean()) {
+                    writers.addAllWriterIds(
+                            ShardProvenance.readWriterIds(context.getConfig().dataDirectory()));
+                }
+                observer.onNext(writers.build());
                 observer.onCompleted();
             } catch (IOException | RuntimeException failure) {
                 // A running member can delete or rename a file during the read. The caller retries.

@@ -12,7 +12,10 @@ import java.util.Arrays;
 
 /** The cluster's last write that a node has seen. The file is overwritten in place, which needs no free space. */
 final class LastWriteFile {
-    private static final int SIZE_BYTES = 4 * Long.BYTES;
+    /** The timestamp, the epoch id, and 8 bytes that only release 0.5.0 used, precede the checksum. */
+    private static final int CHECKSUM_OFFSET = 3 * Long.BYTES;
+
+    private static final int SIZE_BYTES = CHECKSUM_OFFSET + Long.BYTES;
 
     private final Path file;
     private final ByteString cursorKey;
@@ -26,26 +29,28 @@ final class LastWriteFile {
     HistoryPosition readPosition() throws IOException {
         byte[] bytes = Arrays.copyOf(Files.exists(file) ? Files.readAllBytes(file) : new byte[0], SIZE_BYTES);
         ByteBuffer content = ByteBuffer.wrap(bytes);
-        HistoryPosition position = HistoryPosition.newBuilder()
-                .setTs(content.getLong())
-                .setEpochId(content.getLong())
-                .setRestoreVersion(content.getLong())
-                .build();
-        return Arrays.equals(bytes, encodePosition(position)) ? position : HistoryPosition.getDefaultInstance();
+        return content.getLong(CHECKSUM_OFFSET) == computeChecksum(bytes)
+                ? HistoryPosition.newBuilder()
+                        .setTs(content.getLong())
+                        .setEpochId(content.getLong())
+                        .build()
+                : HistoryPosition.getDefaultInstance();
     }
 
     void writePosition(HistoryPosition position) throws IOException {
-        Files.write(file, encodePosition(position), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        ByteBuffer content =
+                ByteBuffer.allocate(SIZE_BYTES).putLong(position.getTs()).putLong(position.getEpochId());
+        content.putLong(CHECKSUM_OFFSET, computeChecksum(content.array()));
+        Files.write(file, content.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 
-    private byte[] encodePosition(HistoryPosition position) {
-        ByteBuffer content = ByteBuffer.allocate(SIZE_BYTES)
-                .putLong(position.getTs())
-                .putLong(position.getEpochId())
-                .putLong(position.getRestoreVersion());
-        long checksum = Hashing.hmacSha256(cursorKey.toByteArray())
-                .hashBytes(content.array())
+    /** Covers the whole file, with zeros in place of the checksum. */
+    private long computeChecksum(byte[] bytes) {
+        return Hashing.hmacSha256(cursorKey.toByteArray())
+                .newHasher()
+                .putBytes(bytes, 0, CHECKSUM_OFFSET)
+                .putLong(0)
+                .hash()
                 .asLong();
-        return content.putLong(checksum).array();
     }
 }

@@ -6,6 +6,7 @@ import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.node.NodeConfig;
+import io.tidemark.storage.BackupMarker;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.StoreInstance;
 import java.io.IOException;
@@ -132,6 +133,10 @@ final class MarkedObjectStore implements ObjectStore {
         List<StoreMarker> markers = StoreMarker.listMarkers(delegate);
         if (markers.contains(marker)) {
             return;
+        }
+        if (!BackupMarker.listClusterIds(delegate).isEmpty()) {
+            throw new IOException(
+                    "--object-store " + config.objectStore() + " is now a backup; mount the cluster's store");
         }
         if (!markers.stream().allMatch(other -> other.clusterId().equals(marker.clusterId()))
                 || !isVerifiedLocation()) {

@@ -7,19 +7,16 @@ import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Command;
-import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.ObservedHistory;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.TimestampRange;
-import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +24,13 @@ import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node from starting while its disk or the object store proves that the controllers have lost writes. Its
- * heartbeats then make all brokers refuse. The operator gives those writes up by deleting the checkpoints.
+ * heartbeats then make all brokers refuse. Nothing releases such a node but the current controllers or an empty disk.
  */
 public final class RollbackGuard implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackGuard.class);
@@ -67,7 +65,7 @@ public final class RollbackGuard implements AutoCloseable {
     }
 
     /**
-     * Blocks while there is evidence of a rollback. An indexer throws instead, because no other node confirms a restore.
+     * Blocks while there is evidence of a rollback. An indexer throws {@link IdentityException} instead.
      *
      * @param storeTimeout bounds the wait for an unreachable store, whose check then continues in the background
      */
@@ -79,51 +77,33 @@ public final class RollbackGuard implements AutoCloseable {
         while (!tryClearNode(observed)) {
             Thread.sleep(RETRY_INTERVAL);
         }
-        if (config.roles().contains(Role.LOG)) {
-            // Before the position is overwritten, so that an interrupted check is repeated.
-            new AbandonedShards(config, controller)
-                    .checkShards(Epochs.lacksPosition(view.getEpochHistory(), recordedPosition));
-        }
         recorder.repeatTask(this::recordLastWrite, RECORD_INTERVAL_MICROS);
     }
 
-    /** An indexer calls this before it writes a checkpoint, which would hide that the operator has deleted them. */
-    public void awaitStoreCheck() throws InterruptedException {
-        storeChecker.join();
-    }
-
-    private boolean tryClearNode(ObservedHistory observed) throws InterruptedException {
+    private boolean tryClearNode(ObservedHistory observed) throws IOException, InterruptedException {
         boolean isStoreChecked = isStoreAhead || !storeChecker.isAlive();
+        String diskEvidence = findDiskEvidence();
         try {
-            if (lacksRecordedWrite()
+            if (diskEvidence != null
                     || Epochs.findAbandonedRange(view.getEpochHistory(), observed)
                             .isPresent()) {
                 // The view may be that of a deposed leader.
                 controller.requestFreshCut().get();
+                diskEvidence = findDiskEvidence();
             }
-            if (lacksRecordedWrite() && !isStoreAhead && isRestoreConfirmedInCurrentEpoch()) {
-                // The indexer's clock was behind. The higher version also releases nodes that start in a later epoch.
-                confirmRestore(recordedPosition.getRestoreVersion() + 1);
-                controller.requestFreshCut().get();
-            }
-            if (!lacksRecordedWrite() && !isStoreAhead) {
+            isDiskAhead = diskEvidence != null;
+            if (!isDiskAhead && !isStoreAhead) {
                 skipAbandonedRange(observed);
-                isDiskAhead = false;
                 return true;
             }
         } catch (ExecutionException _) {
             return false;
         }
-        isDiskAhead = lacksRecordedWrite();
-        if (!isDiskAhead && !isStoreAhead) {
-            return false;
-        }
-        String message = isStoreAhead
+        String message = isStoreAhead || diskEvidence == null
                 ? comparison.describeRollback()
-                : "--data-directory " + config.dataDirectory() + " has seen a write at " + recordedPosition.getTs()
-                        + " that the controllers lack, so they run on old copies of their disks. "
+                : diskEvidence + " that the controllers lack, so they run on old copies of their disks. "
                         + StoreComparison.ROLLBACK_ADVICE
-                        + ". If this directory was used with such copies instead, start the node with an empty one";
+                        + ". If the controllers' disks are the intended ones, start this node with an empty --data-directory";
         if (isStoreChecked && config.roles().contains(Role.INDEXER)) {
             throw new IdentityException(message);
         }
@@ -139,7 +119,7 @@ public final class RollbackGuard implements AutoCloseable {
                 Epochs.findAbandonedRange(view.getEpochHistory(), observed).orElse(null);
         if (range != null) {
             LOG.warn(
-                    "Skipping the timestamps from {} to {}, because {} has seen them before a return to a backup",
+                    "Skipping the timestamps from {} to {}, because {} has seen them before a rollback of the controllers",
                     range.getAfterTs(),
                     range.getBeforeTs(),
                     config.dataDirectory());
@@ -151,23 +131,13 @@ public final class RollbackGuard implements AutoCloseable {
         }
     }
 
-    private boolean lacksRecordedWrite() {
-        EpochHistory history = view.getEpochHistory();
-        return Epochs.lacksPosition(history, recordedPosition)
-                && history.getRestoreVersion() <= recordedPosition.getRestoreVersion();
-    }
-
-    /** Controllers on old copies of their disks begin an epoch, so such a confirmation followed every rollback. */
-    private boolean isRestoreConfirmedInCurrentEpoch() {
-        EpochHistory history = view.getEpochHistory();
-        return history.getRestoreTs() > history.getEpochsList().getLast().getAfterTs();
-    }
-
-    private void confirmRestore(long minVersion) throws ExecutionException, InterruptedException {
-        controller
-                .submitCommand(
-                        Command.newBuilder().setConfirmRestore(minVersion).build())
-                .get();
+    /** Returns what this node's disk has and the view lacks, or null. */
+    private @Nullable String findDiskEvidence() throws IOException {
+        if (Epochs.lacksPosition(view.getEpochHistory(), recordedPosition)) {
+            return "--data-directory " + config.dataDirectory() + " has seen a write at " + recordedPosition.getTs();
+        }
+        Path shardDirectory = ShardComparison.findNewerShard(config.dataDirectory(), view);
+        return shardDirectory == null ? null : shardDirectory + " has a log shard or a compaction";
     }
 
     private void repeatStoreCheck() {
@@ -198,11 +168,6 @@ public final class RollbackGuard implements AutoCloseable {
         try (ObjectStore store = ObjectStore.open(config.objectStore())) {
             if (isOwnStore(store)) {
                 isStoreAhead = comparison.isAhead(store);
-                if (config.roles().contains(Role.INDEXER)
-                        && Checkpoints.listKeys(store).isEmpty()) {
-                    long unixTimeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-                    confirmRestore(Math.max(unixTimeMicros, file.readPosition().getRestoreVersion() + 1));
-                }
             }
             return true;
         } catch (IOException | ExecutionException | IllegalArgumentException failure) {

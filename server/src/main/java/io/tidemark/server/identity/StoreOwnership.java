@@ -9,6 +9,7 @@ import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.node.NodeConfig;
+import io.tidemark.storage.BackupMarker;
 import io.tidemark.storage.MissingBucketException;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
@@ -92,12 +93,22 @@ public final class StoreOwnership {
         });
     }
 
+    /** The cluster would delete the objects of a backup that its manifests do not name. */
+    private static void checkNotBackup(String location, ObjectStore store) throws IOException {
+        if (!BackupMarker.listClusterIds(store).isEmpty()) {
+            throw new IdentityException("--object-store " + location + " is a backup, which a cluster would change."
+                    + " Start a cluster on an empty store, and run `tidemark recover --object-store " + location
+                    + "`. If a backup was only copied into this store, delete its object backup-v1-*");
+        }
+    }
+
     /** These checks only report a mistake earlier, so a node without access to the store skips them. */
     private static void inspectLocation(String location, Inspection inspection) {
         if (location.isEmpty() || isMissingDirectory(location)) {
             return;
         }
         try (ObjectStore store = ObjectStore.open(location)) {
+            checkNotBackup(location, store);
             inspection.inspectStore(store);
         } catch (IOException | IllegalArgumentException failure) {
             LOG.info("Cannot read the owner of --object-store {}: {}", location, failure.toString());
@@ -107,7 +118,7 @@ public final class StoreOwnership {
     /** Blocks until the store is marked as this cluster's. The result refuses changes while the marker is absent. */
     public ObjectStore openForWriting() throws IOException, InterruptedException {
         ObjectStore store = openStore(/* areCopiesTemporary= */ true);
-        repeatAttempt(() -> tryWithBinding(binding -> tryMarkStore(store, binding)));
+        repeatAttempt(() -> tryWithBinding(store, binding -> tryMarkStore(store, binding)));
         repeatAttempt(() -> {
             checkNotRolledBack(store);
             return true;
@@ -134,7 +145,7 @@ public final class StoreOwnership {
         Thread.ofPlatform().name("store-ownership").daemon().start(() -> {
             try {
                 repeatAttempt(() -> {
-                    boolean isConfirmed = tryWithBinding(binding -> tryConfirmStore(store, binding));
+                    boolean isConfirmed = tryWithBinding(store, binding -> tryConfirmStore(store, binding));
                     firstCheck.countDown();
                     return isConfirmed;
                 });
@@ -169,9 +180,11 @@ public final class StoreOwnership {
     }
 
     /** A refusal does not count if another indexer has replaced the binding and its marker meanwhile. */
-    private boolean tryWithBinding(BindingCheck check) throws IOException, ExecutionException, InterruptedException {
-        ObjectStoreBinding binding = controller.getStatus().get().getObjectStore();
+    private boolean tryWithBinding(ObjectStore store, BindingCheck check)
+            throws IOException, ExecutionException, InterruptedException {
+        ObjectStoreBinding binding = controller.getView().getObjectStore();
         try {
+            checkNotBackup(config.objectStore(), store);
             return check.tryOnce(binding);
         } catch (MissingBucketException absence) {
             // A new cluster waits for its bucket to be created.
@@ -180,7 +193,8 @@ public final class StoreOwnership {
             }
             throw createUnknownStoreFailure("is in a bucket that does not exist", binding);
         } catch (IdentityException refusal) {
-            if (binding.equals(controller.getStatus().get().getObjectStore())) {
+            controller.requestFreshCut().get();
+            if (binding.equals(controller.getView().getObjectStore())) {
                 throw refusal;
             }
             return false;

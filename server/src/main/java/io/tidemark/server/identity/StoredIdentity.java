@@ -56,7 +56,13 @@ record StoredIdentity(Path dataDirectory, @Nullable ClusterId clusterId, boolean
         return dataDirectory.resolve("raft").resolve(groupName);
     }
 
-    static List<Path> listGroupDirectories(Path dataDirectory) throws IOException {
+    static List<Path> listShardDirectories(Path dataDirectory) throws IOException {
+        return listGroupDirectories(dataDirectory).stream()
+                .filter(path -> !path.endsWith("controller"))
+                .toList();
+    }
+
+    private static List<Path> listGroupDirectories(Path dataDirectory) throws IOException {
         Path parent = getGroupDirectory(dataDirectory, "");
         return Files.notExists(parent)
                 ? List.of()

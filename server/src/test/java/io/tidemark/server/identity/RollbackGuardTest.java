@@ -15,11 +15,11 @@ import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.TimestampRange;
 import io.tidemark.controller.ControllerServer;
 import io.tidemark.controller.RemoteControllerClient;
+import io.tidemark.log.proto.Batch;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
 import io.tidemark.raft.RatisHost;
-import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.Polling;
 import io.tidemark.testsupport.ReservedPorts;
 import java.io.IOException;
@@ -70,14 +70,13 @@ class RollbackGuardTest {
     }
 
     @Test
-    void aRestartedNodeReportsALostWriteUntilTheOperatorDeletesTheCheckpoints() throws Exception {
-        Path catalog = Files.createFile(directory.resolve("store/catalog-0000000000000001"));
+    void aRestartedNodeReportsALostWriteUntilItsDiskIsEmptied() throws Exception {
         recordWrite(Role.KEYWORD_READER);
         recordWrite(Role.INDEXER);
         closeResources(nodeResources);
         restoreController();
 
-        FutureTask<Boolean> readerStart = startReaderGuardAsync();
+        FutureTask<Boolean> readerStart = startGuardAsync(Role.KEYWORD_READER);
         ControllerClient broker = connectNode(Role.BROKER);
         AWAIT.until(() -> broker.getView().getRollbackReporter().equals("keyword-reader"));
         try (RemoteControllerClient indexer = connectNode(Role.INDEXER)) {
@@ -86,50 +85,29 @@ class RollbackGuardTest {
         }
         assertThat(readerStart).isNotDone();
 
-        Files.delete(catalog);
+        stopCluster();
+        emptyDisk(Role.INDEXER);
+        startController();
         startGuard(Role.INDEXER, connectNode(Role.INDEXER));
-        assertThat(readerStart.get()).isTrue();
-        AWAIT.until(() -> broker.getView().getRollbackReporter().isEmpty());
-    }
+        assertThat(tryStartNode(Role.KEYWORD_READER))
+                .as("the start on a newer disk")
+                .isFalse();
 
-    @Test
-    void anIndexerConfirmsTheReturnToABackupWithoutAMarker() throws Exception {
-        Path store = directory.resolve("store");
-        MoreFiles.deleteDirectoryContents(store, RecursiveDeleteOption.ALLOW_INSECURE);
-        StoreOwnershipTest.commitSegment(connectNode(Role.INDEXER), store, 1);
-        stopCluster();
-        copyDirectory("controller", "backup");
-        startController();
-        recordWrite(Role.KEYWORD_READER);
         closeResources(nodeResources);
-        restoreController();
-
-        ControllerClient indexer = connectNode(Role.INDEXER);
-        startGuard(Role.INDEXER, indexer);
-
-        assertThat(indexer.getView().getEpochHistory().getRestoreVersion()).isPositive();
+        emptyDisk(Role.KEYWORD_READER);
         startGuard(Role.KEYWORD_READER, connectNode(Role.KEYWORD_READER));
+        ControllerClient restartedBroker = connectNode(Role.BROKER);
+        AWAIT.until(() -> restartedBroker.getView().getRollbackReporter().isEmpty());
     }
 
     @Test
-    void anIndexerConfirmsTheReturnToABackupWithoutAMarkerOrASegment() throws Exception {
-        stopCluster();
-        for (String name : List.of("store", "controller")) {
-            MoreFiles.deleteDirectoryContents(directory.resolve(name), RecursiveDeleteOption.ALLOW_INSECURE);
-        }
-        startController();
-        connectNode(Role.BROKER).requestFreshCut().get();
-        stopCluster();
-        copyDirectory("controller", "backup");
-        startController();
-        recordWrite(Role.INDEXER);
-        closeResources(nodeResources);
-        restoreController();
+    void aLogNodeReportsAShardThatTheControllersLack() throws Exception {
+        StoredShardFixture.writeShard(
+                createConfig(Role.LOG).dataDirectory(),
+                Batch.newBuilder().setRecordCount(1).build());
 
-        ControllerClient indexer = connectNode(Role.INDEXER);
-        startGuard(Role.INDEXER, indexer);
-
-        assertThat(indexer.getView().getEpochHistory().getRestoreVersion()).isPositive();
+        assertThat(tryStartNode(Role.LOG)).isFalse();
+        assertThat(directory.resolve("log/raft/log-0")).isNotEmptyDirectory();
     }
 
     @Test
@@ -167,46 +145,6 @@ class RollbackGuardTest {
     }
 
     @Test
-    void anEmptyIndexerWithASlowClockConfirmsASecondReturnToABackup() throws Exception {
-        confirmSecondRestoreWithSlowClock();
-
-        assertThat(tryStartReader()).as("the start of the reader").isTrue();
-    }
-
-    @Test
-    @ExpectedFailure(bug = "slow_clock_restore_not_confirmed", message = "the start of the reader")
-    void aConfirmationWithASlowClockReleasesANodeAfterARestartOfTheControllers() throws Exception {
-        confirmSecondRestoreWithSlowClock();
-        stopCluster();
-        startController();
-
-        assertThat(tryStartReader()).as("the start of the reader").isTrue();
-    }
-
-    private void confirmSecondRestoreWithSlowClock() throws Exception {
-        confirmRestore(Duration.ofHours(1));
-        recordWrite(Role.KEYWORD_READER);
-        closeResources(nodeResources);
-        restoreController();
-
-        startGuard(Role.INDEXER, connectNode(Role.INDEXER));
-    }
-
-    @Test
-    void aRollbackToAnEarlierConfirmationIsRefused() throws Exception {
-        confirmRestore(Duration.ZERO);
-        stopCluster();
-        copyDirectory("controller", "backup");
-        startController();
-        confirmRestore(Duration.ZERO);
-        recordWrite(Role.KEYWORD_READER);
-        closeResources(nodeResources);
-        restoreController();
-
-        assertThat(tryStartReader()).isFalse();
-    }
-
-    @Test
     void aRunningNodeReportsALostWriteThatNoManifestHas() throws Exception {
         ControllerClient reader = recordWrite(Role.KEYWORD_READER);
         restoreController();
@@ -218,7 +156,6 @@ class RollbackGuardTest {
 
     @Test
     void aRollbackThatLosesNoWriteIsAccepted() throws Exception {
-        Files.createFile(directory.resolve("store/catalog-0000000000000001"));
         recordWrite(Role.INDEXER);
         stopCluster();
         copyDirectory("controller", "backup");
@@ -250,31 +187,27 @@ class RollbackGuardTest {
         return node;
     }
 
-    private FutureTask<Boolean> startReaderGuardAsync() throws IOException {
-        RollbackGuard readerGuard = createGuard(Role.KEYWORD_READER, connectNode(Role.KEYWORD_READER));
-        FutureTask<Boolean> readerStart = new FutureTask<>(() -> {
-            readerGuard.awaitCurrentControllers(Duration.ZERO);
+    private FutureTask<Boolean> startGuardAsync(Role role) throws IOException {
+        RollbackGuard guard = createGuard(role, connectNode(role));
+        FutureTask<Boolean> start = new FutureTask<>(() -> {
+            guard.awaitCurrentControllers(Duration.ZERO);
             return true;
         });
-        nodeResources.push(Thread.startVirtualThread(readerStart)::interrupt);
-        return readerStart;
+        nodeResources.push(Thread.startVirtualThread(start)::interrupt);
+        return start;
     }
 
-    private void confirmRestore(Duration clockOffset) throws Exception {
-        long unixTimeMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() + clockOffset.toMillis());
-        connectNode(Role.BROKER)
-                .submitCommand(
-                        Command.newBuilder().setConfirmRestore(unixTimeMicros).build())
-                .get();
-    }
-
-    /** Waits until the reader has either started or reported a rollback. */
-    private boolean tryStartReader() throws Exception {
-        FutureTask<Boolean> readerStart = startReaderGuardAsync();
+    /** Waits until the node has either started or reported a rollback. */
+    private boolean tryStartNode(Role role) throws Exception {
+        FutureTask<Boolean> start = startGuardAsync(role);
         ControllerClient broker = connectNode(Role.BROKER);
-        AWAIT.until(() ->
-                readerStart.isDone() || broker.getView().getRollbackReporter().equals("keyword-reader"));
-        return readerStart.isDone() && readerStart.get();
+        AWAIT.until(
+                () -> start.isDone() || broker.getView().getRollbackReporter().equals(role.getWireName()));
+        return start.isDone() && start.get();
+    }
+
+    private void emptyDisk(Role role) throws IOException {
+        MoreFiles.deleteDirectoryContents(createConfig(role).dataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
     private void startGuard(Role role, ControllerClient node) throws Exception {

@@ -3,73 +3,66 @@ package io.tidemark.server.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.tidemark.api.cluster.Memberships;
-import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.log.proto.Batch;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
-import io.tidemark.node.Settings;
-import io.tidemark.raft.RaftMember;
-import io.tidemark.raft.RatisHost;
-import io.tidemark.raft.StoredRaftLog;
-import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.FakeController;
-import io.tidemark.testsupport.Polling;
-import io.tidemark.testsupport.ReservedPorts;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** See {@code journal/k10-foreign-log-disks-confirm-each-other.md}. */
+/** A disk without a cluster id has one write, whose index, term and time equal those of the cluster's only write. */
 @Timeout(120)
 class ShardProvenanceTest {
+    private static final long WRITER_ID = 1;
+
     @TempDir
     Path directory;
 
     @Test
-    @ExpectedFailure(bug = "operator/k10_coinciding_log_disks", message = "the refusal of the foreign disk")
-    void refusesAForeignDiskWhoseWriteHasTheIndexTermAndTimeOfThisClusters() throws Exception {
-        NodeConfig config = new NodeConfig(
-                "log",
-                Set.of(Role.LOG),
-                "",
-                "127.0.0.1",
-                ReservedPorts.reservePort(),
-                0,
-                directory,
-                List.of(),
-                "",
-                1,
-                Settings.parseOverrides(Map.of()));
-        FakeController controller = FakeController.createWithShards(1, List.of(config.getAddress()));
-        Batch.Builder foreignBatch =
-                Batch.newBuilder().setCommitDeadlineTs(controller.getLatestCut().getTs() + 1_000_000);
-        foreignBatch.getIdBuilder().setWriterId(1);
-        try (NodeContext context = new NodeContext(config)) {
-            try (RaftMember member = new RatisHost(context, _ -> {})
-                    .startMember(
-                            Memberships.getMembership(controller.getLogShards().getFirst()),
-                            new AbandonedShardsTest.EmptyStateMachine())) {
-                Polling.createPoller(Duration.ofSeconds(60), Duration.ofMillis(20))
-                        .until(member::isLeader);
-                member.proposeEntry(foreignBatch.build().toByteString()).get();
-            }
-            ShardReport.Builder ownReport = ShardReport.newBuilder().setNextSequence(1);
-            StoredRaftLog.readEntries(
-                    directory.resolve("raft/log-0"),
-                    entry -> ownReport.setLastIndex(entry.index()).setLastTerm(entry.term()));
-            controller.reportShard(ownReport.build());
-            controller.commitCut(1, true);
+    void adoptsADiskThatSharesAWriterWithADiskOfTheCluster() throws Exception {
+        assertThat(findRefusal(WRITER_ID, true)).isNull();
+    }
 
-            assertThat(catchThrowable(() -> new ShardProvenance(context, controller).checkShards(_ -> {})))
-                    .as("the refusal of the foreign disk")
-                    .isInstanceOf(IdentityException.class);
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "2, true"})
+    void refusesAnyOtherDisk(long peerWriterId, boolean hasPeerClusterId) throws Exception {
+        assertThat(findRefusal(peerWriterId, hasPeerClusterId))
+                .as("the refusal of the foreign disk")
+                .isInstanceOf(IdentityException.class)
+                .hasMessageContaining("copy the file cluster-id");
+    }
+
+    private @Nullable Throwable findRefusal(long peerWriterId, boolean hasPeerClusterId) throws Exception {
+        NodeConfig config = StoredShardFixture.createConfig(directory.resolve("node"));
+        NodeConfig peerConfig = StoredShardFixture.createConfig(directory.resolve("peer"));
+        FakeController controller =
+                FakeController.createWithShards(1, List.of(config.getAddress(), peerConfig.getAddress()));
+        Batch.Builder batch =
+                Batch.newBuilder().setCommitDeadlineTs(controller.getLatestCut().getTs() + 1_000_000);
+        batch.getIdBuilder().setWriterId(WRITER_ID);
+        StoredShardFixture.writeShard(config.dataDirectory(), batch.build());
+        batch.getIdBuilder().setWriterId(peerWriterId);
+        StoredShardFixture.writeShard(peerConfig.dataDirectory(), batch.build());
+        controller.reportShard(ShardReport.newBuilder()
+                .setNextSequence(1)
+                .setLastIndex(1)
+                .setLastTerm(1)
+                .build());
+        controller.commitCut(1, true);
+
+        try (NodeContext context = new NodeContext(config);
+                NodeContext peer = new NodeContext(peerConfig)) {
+            peer.addService(new IdentityService(peer, () -> false, () -> hasPeerClusterId));
+            Throwable refusal = catchThrowable(new ShardProvenance(context, controller.getView())::checkShards);
+            assertThat(ShardProvenance.readWriterIds(config.dataDirectory())).containsExactly(WRITER_ID);
+            return refusal;
         }
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.cluster.SegmentObject;
@@ -28,6 +29,7 @@ import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
 import io.tidemark.raft.RatisHost;
+import io.tidemark.storage.BackupMarker;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.testsupport.ReservedPorts;
 import java.io.IOException;
@@ -89,6 +91,22 @@ class StoreOwnershipTest {
         Callable<ObjectStore> second = () -> openForWriting(own, directory.resolve("mistyped"));
 
         assertThat(countSuccesses(List.of(first, second, first, second))).isEqualTo(2);
+    }
+
+    @Test
+    void aBackupIsRefusedWhateverOtherMarkerItHas() throws Exception {
+        ClusterId clusterId = ClusterId.fromCursorKey(own.getView().getCursorKey());
+        Path backup = directory.resolve("backup");
+        BackupMarker.writeMarker(ObjectStore.open(backup.toString()), clusterId, directory);
+        verifyRefusals(backup, "is a backup");
+        assertThatThrownBy(() -> StoreOwnership.checkUnused(backup.toString())).hasMessageContaining("is a backup");
+        assertThat(MoreFiles.listFiles(backup)).hasSize(1);
+
+        ObjectStore running = openForWriting(own, store);
+        BackupMarker.writeMarker(ObjectStore.open(store.toString()), clusterId, directory);
+        verifyRefusals(store, "is a backup");
+        Files.delete(store.resolve(StoreMarker.listMarkers(running).getFirst().getKey()));
+        assertThatThrownBy(() -> putObject(running)).hasMessageContaining("is now a backup");
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.tidemark.broker.api.write;
 import io.helidon.http.Method;
 import io.tidemark.api.Limits;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.http.BodyParser;
@@ -36,7 +37,11 @@ public record WriteRoutes(
                         List.of("timeout_ms", "commit_deadline_ts"),
                         this::commitWrite),
                 new JsonRoute(
-                        Method.GET, path + "/changes", "changes", List.of("after_ts", "limit"), this::readChanges));
+                        Method.GET,
+                        path + "/changes",
+                        "changes",
+                        List.of("after_ts", "epoch_id", "limit"),
+                        this::readChanges));
     }
 
     private JsonBody commitWrite(Exchange exchange) {
@@ -66,7 +71,12 @@ public record WriteRoutes(
         long afterTs = exchange.getIntegerParameter("after_ts", 0, JsonInput.MAX_TIMESTAMP)
                 .orElse(0);
         long limit = exchange.getIntegerParameter("limit", 1, MAX_CHANGE_LIMIT).orElse(DEFAULT_CHANGE_LIMIT);
-        return Responses.describeChanges(
-                writes.readChanges(name, afterTs, (int) limit, exchange.createDefaultDeadline(), exchange.memory()));
+        HistoryPosition position = HistoryPosition.newBuilder()
+                .setTs(afterTs)
+                .setEpochId(exchange.getHexadecimalParameter("epoch_id").orElse(0))
+                .build();
+        WriteService.FeedPage feed =
+                writes.readChanges(name, position, (int) limit, exchange.createDefaultDeadline(), exchange.memory());
+        return Responses.describeChanges(feed.page(), feed.epochId());
     }
 }

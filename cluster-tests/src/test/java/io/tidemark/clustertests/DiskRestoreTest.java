@@ -1,16 +1,19 @@
 package io.tidemark.clustertests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
+import io.tidemark.client.ChangesResponse;
 import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.ScanRequest;
+import io.tidemark.client.ScanResponse;
+import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
-import io.tidemark.indexer.checkpoint.Checkpoints;
-import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,8 +28,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** The procedure of docs/operations.md that returns a whole cluster to a backup. */
-class ReturnToBackupTest {
+/** The store and the disks of the controllers and the log return to a copy, and the other nodes keep newer disks. */
+class DiskRestoreTest {
     private static final ConditionFactory WAIT =
             await().atMost(Duration.ofMinutes(2)).ignoreExceptions();
     private static final List<String> OPTIONS = List.of("--partitions=1", "--replicas=1", "--set=log_shard_count=1");
@@ -37,7 +40,7 @@ class ReturnToBackupTest {
     Path directory;
 
     @Test
-    void theAbandonedPositionsAreRefusedAndTheAbandonedShardIsDeleted() throws IOException {
+    void newerDisksAreRefusedUntilTheyAreEmptiedAndAbandonedPositionsForGood() throws IOException {
         try (ManagedCluster cluster =
                         ManagedCluster.start(TestLauncher.writeScript(directory), directory, OPTIONS, List.of());
                 TidemarkClient client = TestClients.createRetryingClient(cluster.getBrokers());
@@ -46,6 +49,7 @@ class ReturnToBackupTest {
                     "tickets", CollectionSettings.DEFAULT.withVectorDimensions(ErasureMarker.DIMENSION_COUNT));
             long keptTs = writeDocument(client, "kept");
             restartAfterCopy(cluster, directory, directory.resolve("backup"));
+            waitUntilReady(cluster);
 
             long abandonedTs = writeDocument(client, "abandoned");
             String cursor = WAIT.until(
@@ -53,6 +57,7 @@ class ReturnToBackupTest {
                             page -> page.hasNonNull("next_cursor"))
                     .required("next_cursor")
                     .stringValue();
+            ChangesResponse page = client.getChanges("tickets", keptTs, 10);
             Path addedShard = directory.resolve("nodes", cluster.addNode("log"), "raft/log-1");
             WAIT.until(() ->
                     !client.getStatusJson().required("nodes_without_raft_group").isEmpty());
@@ -61,6 +66,23 @@ class ReturnToBackupTest {
             WAIT.until(() -> Files.exists(addedShard));
 
             restartAfterCopy(cluster, directory.resolve("backup"), directory);
+            List<String> newerNames = cluster.listNodes().stream()
+                    .map(node -> node.name())
+                    .filter(name -> !RESTORED_PATHS.contains("nodes/" + name))
+                    .toList();
+            for (String name : newerNames) {
+                WAIT.untilAsserted(() -> assertThat(cluster.getLogFile(name))
+                        .content()
+                        .contains("that the controllers lack", "empty --data-directory")
+                        .doesNotContain("is running as"));
+            }
+            assertThat(addedShard).exists();
+            for (String name : newerNames) {
+                cluster.killNode(name);
+                MoreFiles.deleteRecursively(directory.resolve("nodes", name), RecursiveDeleteOption.ALLOW_INSECURE);
+                cluster.restartNode(name);
+            }
+            waitUntilReady(cluster);
             WAIT.until(() -> client.getStatusJson().required("watermark_ts").longValue() > abandonedTs);
 
             assertExpiry(() -> api.sendRequest("POST", PATH + "/scan", Map.of("limit", 1, "cursor", cursor)));
@@ -70,11 +92,20 @@ class ReturnToBackupTest {
             assertExpiry(() -> api.sendRequest("GET", PATH + "/changes?after_ts=" + abandonedTs, null));
             WAIT.until(() -> api.sendRequest("GET", PATH + "/changes?after_ts=" + keptTs, null)
                     .has("changes"));
-            WAIT.untilAsserted(() -> assertThat(addedShard).doesNotExist());
+            long laterTs = writeDocument(client, "later");
+            // With slow clocks, the abandoned history would have issued this timestamp too.
+            assertThatThrownBy(() -> client.getChanges("tickets", laterTs, page.epochId(), 10))
+                    .hasMessageContaining("with epoch_id " + page.epochId());
+            assertThat(client.scanPages("tickets", ScanRequest.DEFAULT))
+                    .flatExtracting(ScanResponse::documents)
+                    .extracting(StoredDocument::id)
+                    .containsExactlyInAnyOrder(
+                            new ErasureMarker("kept").createDocument().id(),
+                            new ErasureMarker("later").createDocument().id());
         }
     }
 
-    /** Brokers answer {@code unavailable} while the added node waits for the confirmation of the restore. */
+    /** Brokers answer {@code unavailable} until the last report of a rollback has expired. */
     private static void assertExpiry(Callable<JsonNode> request) {
         JsonNode response = WAIT.until(request, body -> !body.toString().contains("\"unavailable\""));
         assertThat(response.toString()).containsPattern("(cursor|snapshot)_expired");
@@ -98,10 +129,13 @@ class ReturnToBackupTest {
                 }
             }
         }
-        try (ObjectStore store = ObjectStore.open(target.resolve("objects").toString())) {
-            store.deleteObjects(Checkpoints.listKeys(store));
+        for (var node : cluster.listNodes()) {
+            Files.delete(cluster.getLogFile(node.name()));
+            cluster.restartNode(node.name());
         }
-        cluster.listNodes().forEach(node -> cluster.restartNode(node.name()));
+    }
+
+    private static void waitUntilReady(ManagedCluster cluster) {
         WAIT.until(() -> TestClients.sendGet(cluster.getBrokers().getFirst().resolve("/readyz"))
                         .statusCode()
                 == 200);

@@ -102,9 +102,9 @@ final class DeltaBacklogScenario extends Scenario {
                 new Traffic(testbed, verdict, LOAD_SHARE * findGoodput(testbed, verdict, 400), Duration.ofMinutes(6));
         System.gc();
         traffic.startReplay(0, List.of());
-        traffic.runPhase("backlog", Testbed.REQUEST_GATES, () -> Testbed.waitFor(STEADY_DURATION));
-        traffic.runPhase("reader_restart", Testbed.REQUEST_GATES, () -> restartReader(testbed));
-        traffic.runPhase("drain", Testbed.REQUEST_GATES, () -> drainDeltas(testbed, verdict));
+        traffic.runPhase("backlog", Gate.REQUEST_GATES, () -> Testbed.waitFor(STEADY_DURATION));
+        traffic.runPhase("reader_restart", Gate.REQUEST_GATES, () -> restartReader(testbed));
+        traffic.runPhase("drain", Gate.REQUEST_GATES, () -> drainDeltas(testbed, verdict));
         traffic.runPhase(
                 "merged",
                 EnumSet.of(Gate.QUERY_LATENCY, Gate.WRITE_ACKNOWLEDGMENT, Gate.STALENESS, Gate.STEADY_STATE),

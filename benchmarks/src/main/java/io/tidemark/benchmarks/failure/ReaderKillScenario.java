@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks.failure;
 
+import io.tidemark.benchmarks.goodput.Gate;
 import io.tidemark.benchmarks.goodput.TrialReport;
 import io.tidemark.benchmarks.workload.WorkloadGenerator;
 import java.io.IOException;
@@ -30,7 +31,7 @@ final class ReaderKillScenario extends Scenario {
         double rate = LOAD_SHARE * findGoodput(testbed, verdict, 1000);
         Traffic traffic = new Traffic(testbed, verdict, rate, KILL_INTERVAL.multipliedBy(ROLES.size() + 1L));
         traffic.startReplay(0, List.of());
-        traffic.runPhase(PHASE, Testbed.REQUEST_GATES, () -> {
+        traffic.runPhase(PHASE, Gate.REQUEST_GATES, () -> {
             for (String role : ROLES) {
                 Testbed.waitFor(KILL_INTERVAL);
                 testbed.cluster.killNode(testbed.cluster.listNodeNames(role).getFirst());

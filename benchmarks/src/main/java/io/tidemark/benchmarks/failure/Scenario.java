@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks.failure;
 
+import io.tidemark.benchmarks.cluster.CpuAssignment;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.benchmarks.workload.WorkloadGenerator;

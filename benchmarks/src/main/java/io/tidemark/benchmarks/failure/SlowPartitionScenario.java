@@ -59,17 +59,17 @@ final class SlowPartitionScenario extends Scenario {
                                 Stream.of(FLOOD_COLLECTION))
                         .toList());
         traffic.startReplay(0, List.of(frozen));
-        traffic.runPhase("healthy", Testbed.REQUEST_GATES, () -> Testbed.waitFor(PHASE_DURATION));
-        traffic.runPhase("slow_log_shard", Testbed.REQUEST_GATES, () -> slowNodes(testbed.cluster, SECOND_SHARD_NODES));
+        traffic.runPhase("healthy", Gate.REQUEST_GATES, () -> Testbed.waitFor(PHASE_DURATION));
+        traffic.runPhase("slow_log_shard", Gate.REQUEST_GATES, () -> slowNodes(testbed.cluster, SECOND_SHARD_NODES));
         traffic.runPhase(
-                "slow_replica", Testbed.REQUEST_GATES, () -> slowNodes(testbed.cluster, List.of("vector-reader-0")));
-        traffic.runPhase("write_flood", Testbed.REQUEST_GATES, () -> {
+                "slow_replica", Gate.REQUEST_GATES, () -> slowNodes(testbed.cluster, List.of("vector-reader-0")));
+        traffic.runPhase("write_flood", Gate.REQUEST_GATES, () -> {
             traffic.markDependentQueries(labels -> frozen.sharePartition(labels.collection(), FLOOD_COLLECTION));
             floodPartition(testbed, verdict);
             traffic.markDependentQueries(_ -> false);
         });
         traffic.runPhase(
-                "frozen_partition", Testbed.REQUEST_GATES, () -> freezePartition(testbed, verdict, traffic, frozen));
+                "frozen_partition", Gate.REQUEST_GATES, () -> freezePartition(testbed, verdict, traffic, frozen));
         traffic.runPhase(
                 "recovered",
                 EnumSet.of(Gate.QUERY_LATENCY, Gate.WRITE_ACKNOWLEDGMENT, Gate.STALENESS, Gate.STEADY_STATE),

@@ -23,16 +23,12 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** A cluster that holds a workload's documents, with its clients, its replayer and the reference. */
 final class Testbed implements AutoCloseable {
-    static final Set<Gate> REQUEST_GATES = Set.of(Gate.QUERY_LATENCY, Gate.WRITE_ACKNOWLEDGMENT, Gate.STALENESS);
-
     private static final int LOAD_PARALLELISM = 8;
     private static final int TRIALS_PER_RATE = 2;
     private static final Duration WARM_UP_DURATION = Duration.ofSeconds(60);
@@ -104,13 +100,7 @@ final class Testbed implements AutoCloseable {
         LatencyRecorder recorder =
                 new LatencyRecorder(new StalenessTracker(), System.nanoTime() + SETTLE_DURATION.toNanos());
         replayer.replayWorkload(rate, SETTLE_DURATION.plus(TRIAL_DURATION), List.of(recorder, mirrorListener));
-        TrialReport report = recorder.createReport(
-                rate,
-                TRIAL_DURATION,
-                new TrialReport.Answers(0, 0, List.of(), 0, Map.of()),
-                TrialReport.Backlog.of(List.of(), TRIAL_DURATION),
-                Map.of(),
-                replayer.getPassCount());
+        TrialReport report = recorder.createRequestReport(rate, TRIAL_DURATION, replayer.getPassCount());
         verdict.printProgress(String.format(
                 Locale.ROOT,
                 "trial at %.0f queries/s: query p99 %.0f ms, write p99 %.0f ms, refused %s",
@@ -118,7 +108,7 @@ final class Testbed implements AutoCloseable {
                 report.queries().p99Ms(),
                 report.writes().p99Ms(),
                 report.queries().refusals()));
-        return Collections.disjoint(Gate.listFailedGates(report), REQUEST_GATES);
+        return Collections.disjoint(Gate.listFailedGates(report), Gate.REQUEST_GATES);
     }
 
     /** Returns the entries of {@code partitions} in the status. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /** The conditions that a rate must meet to count as goodput. */
 public enum Gate {
@@ -13,6 +14,9 @@ public enum Gate {
     CORRECTNESS,
     VECTOR_RECALL,
     STEADY_STATE;
+
+    /** The gates that the timing of the requests alone decides. */
+    public static final Set<Gate> REQUEST_GATES = Set.of(QUERY_LATENCY, WRITE_ACKNOWLEDGMENT, STALENESS);
 
     static final double MAX_P99_MS = 150;
     private static final double MAX_WRITE_REFUSAL_SHARE = 0.001;

@@ -93,6 +93,17 @@ public final class LatencyRecorder implements ReplayListener {
         changeCount.add(other.changeCount());
     }
 
+    /** Returns a report without answers, backlog and CPU times, which suffices for {@link Gate#REQUEST_GATES}. */
+    public TrialReport createRequestReport(double rate, Duration duration, double workloadPassCount) {
+        return createReport(
+                rate,
+                duration,
+                new TrialReport.Answers(0, 0, List.of(), 0, Map.of()),
+                TrialReport.Backlog.of(List.of(), duration),
+                Map.of(),
+                workloadPassCount);
+    }
+
     /** Combines the recorded requests with the other measurements of the same period. */
     public TrialReport createReport(
             double rate,

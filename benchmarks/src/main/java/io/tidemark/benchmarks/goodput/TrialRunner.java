@@ -26,19 +26,28 @@ public record TrialRunner(
     private record CpuUsage(Duration duration, Map<String, Double> secondsByRole) {}
 
     public TrialReport runTrial(double rate, Duration warmUp, Duration duration) {
-        return measureTrial(rate, warmUp, duration, false);
+        return measureTrial(rate, warmUp, duration, false, () -> {});
     }
 
     /** Ends the trial as soon as it has failed the latency gate. The report then covers the time until then. */
     public TrialReport runTrialUntilFailure(double rate, Duration warmUp, Duration duration) {
-        return measureTrial(rate, warmUp, duration, true);
+        return measureTrial(rate, warmUp, duration, true, () -> {});
     }
 
     public TrialRunner withSamplesPerClass(int sampleCount) {
         return new TrialRunner(engine, replayer, statusSource, mirror, cpuMonitor, timeSeries, sampleCount);
     }
 
-    private TrialReport measureTrial(double rate, Duration warmUp, Duration duration, boolean stopsAtFailure) {
+    /** Measures only what {@link Gate#REQUEST_GATES} need, so it returns as soon as the last request has ended. */
+    public TrialReport runUncheckedTrial(double rate, Duration warmUp, Duration duration) {
+        LatencyRecorder recorder = new LatencyRecorder(new StalenessTracker(), System.nanoTime() + warmUp.toNanos());
+        replayer.replayWorkload(rate, warmUp.plus(duration), List.of(recorder, mirror));
+        return recorder.createRequestReport(rate, duration, replayer.getPassCount());
+    }
+
+    /** @param boundaryListener runs at the start and at the end of the measured period */
+    public TrialReport measureTrial(
+            double rate, Duration warmUp, Duration duration, boolean stopsAtFailure, Runnable boundaryListener) {
         // Collects the garbage of the load and of earlier checks now: a pause in the trial would count as latency.
         System.gc();
         long startNanos = System.nanoTime() + warmUp.toNanos();
@@ -54,7 +63,8 @@ public record TrialRunner(
                     () -> new StatusSampler(statusSource, timeSeries)
                             .sampleStatus(rate, startNanos, endNanos, isStopped),
                     monitors);
-            cpuUsage = CompletableFuture.supplyAsync(() -> measureCpuUsage(startNanos, duration, isStopped), monitors);
+            cpuUsage = CompletableFuture.supplyAsync(
+                    () -> measureCpuUsage(startNanos, duration, isStopped, boundaryListener), monitors);
             replayer.replayWorkload(
                     rate,
                     replayer.computeWriteRate(rate),
@@ -75,14 +85,18 @@ public record TrialRunner(
                 replayer.getPassCount());
     }
 
-    private CpuUsage measureCpuUsage(long startNanos, Duration duration, BooleanSupplier isStopped) {
+    private CpuUsage measureCpuUsage(
+            long startNanos, Duration duration, BooleanSupplier isStopped, Runnable boundaryListener) {
         Replayer.waitUntil(startNanos);
         Map<Long, Duration> startTimes = cpuMonitor.readCpuTimes();
+        boundaryListener.run();
         long elapsedNanos = 0;
         do {
             elapsedNanos = Math.min(duration.toNanos(), elapsedNanos + STOP_POLL_NANOS);
             Replayer.waitUntil(startNanos + elapsedNanos);
         } while (elapsedNanos < duration.toNanos() && !isStopped.getAsBoolean());
-        return new CpuUsage(Duration.ofNanos(elapsedNanos), cpuMonitor.computeSecondsByRole(startTimes));
+        CpuUsage usage = new CpuUsage(Duration.ofNanos(elapsedNanos), cpuMonitor.computeSecondsByRole(startTimes));
+        boundaryListener.run();
+        return usage;
     }
 }

@@ -13,6 +13,7 @@ import io.tidemark.benchmarks.partition.PartitionCommand;
 import io.tidemark.benchmarks.restart.RestartCommand;
 import io.tidemark.benchmarks.rounds.RoundsCommand;
 import io.tidemark.benchmarks.scale.ScaleCommand;
+import io.tidemark.benchmarks.speed.GoodputCommand;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Spec;
         subcommands = {
             GenerateCommand.class,
             RunCommand.class,
+            GoodputCommand.class,
             OperationsCommand.class,
             RelevanceCommand.class,
             PartitionCommand.class,

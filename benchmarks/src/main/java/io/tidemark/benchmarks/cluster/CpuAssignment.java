@@ -1,4 +1,4 @@
-package io.tidemark.benchmarks.failure;
+package io.tidemark.benchmarks.cluster;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,13 +8,13 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Divides the CPUs that this process may use between the cluster and the replayer. It needs Linux and {@code taskset}. */
-final class CpuAssignment {
+public final class CpuAssignment {
     private static final Pattern CPU_RANGE = Pattern.compile("(\\d+)(?:-(\\d+))?");
 
     private CpuAssignment() {}
 
     /** Confines this process to the other CPUs, and returns the first {@code coreCount} in the syntax of {@code taskset}. */
-    static String reserveClusterCpus(int coreCount) throws IOException {
+    public static String reserveClusterCpus(int coreCount) throws IOException {
         List<String> cpus = listAllowedCpus();
         if (coreCount < 1 || coreCount >= cpus.size()) {
             throw new IllegalArgumentException("--cluster-cores is " + coreCount + ", but must be from 1 to "

@@ -56,6 +56,10 @@ class ClusterTest {
                     assertThat(text)
                             .containsPattern("tidemark_stage_duration_seconds_count\\{stage=\"" + stage + "\"} [1-9]");
                 }
+                for (String stage : List.of("keyword", "vector", "fetch")) {
+                    assertThat(text)
+                            .containsPattern("tidemark_reader_batches_total\\{.*stage=\"" + stage + "\"} [1-9]");
+                }
             }
         }
     }

@@ -82,6 +82,7 @@ public final class ReaderServer implements AutoCloseable {
         controller.addReportContributor(server.replicas::fillReport);
         controller.addReportContributor(server.service::fillReport);
         controller.addReportContributor(server.supervisor::fillReport);
+        controller.addReportContributor(server.workers::fillReport);
         context.addService(server.service);
         server.supervisor.start();
         server.progressThread.start();

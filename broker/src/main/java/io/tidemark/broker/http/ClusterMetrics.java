@@ -1,5 +1,6 @@
 package io.tidemark.broker.http;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -11,6 +12,7 @@ import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.GroupStatus;
 import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.api.proto.ReaderStageTotals;
 import io.tidemark.broker.catalog.Futures;
 import io.tidemark.broker.status.RaftGroupsResponse;
 import io.tidemark.broker.status.StatusResponse;
@@ -35,6 +37,7 @@ final class ClusterMetrics {
     private final ControllerClient controller;
     private final ReaderPool readers;
     private final Map<String, MultiGauge> gauges = new HashMap<>();
+    private final List<Counter> readerCounters = new ArrayList<>();
 
     ClusterMetrics(MeterRegistry registry, ControllerClient controller, ReaderPool readers) {
         this.registry = registry;
@@ -45,6 +48,8 @@ final class ClusterMetrics {
     /** Not thread-safe. */
     void refreshGauges() {
         Samples samples = new Samples(new HashMap<>());
+        readerCounters.forEach(registry::remove);
+        readerCounters.clear();
         try {
             addStatus(samples, Futures.awaitController(controller.getStatus(), Deadline.startNow(STATUS_TIMEOUT_MS)));
             samples.addValue("tidemark.controller.up", 1);
@@ -105,6 +110,10 @@ final class ClusterMetrics {
         }
         for (ClusterStatus.Node node : status.getNodesList()) {
             NodeInfo info = node.getReport().getNode();
+            node.getReport()
+                    .getReaderStagesMap()
+                    .forEach(
+                            (stage, totals) -> addReaderStage(Tags.of("node", info.getName(), "stage", stage), totals));
             if (!status.getTopology().getDrainingNodesList().contains(info.getName())) {
                 samples.addValue(
                         "tidemark.node.up",
@@ -115,6 +124,18 @@ final class ClusterMetrics {
                         String.join(",", info.getRolesList()));
             }
         }
+    }
+
+    private void addReaderStage(Tags tags, ReaderStageTotals totals) {
+        addReaderCounter("tidemark.reader.batches", tags, (double) totals.getBatchCount());
+        addReaderCounter("tidemark.reader.calls", tags, (double) totals.getCallCount());
+        addReaderCounter("tidemark.reader.wait.seconds", tags, totals.getWaitNanos() / 1e9);
+        addReaderCounter("tidemark.reader.busy.seconds", tags, totals.getBusyNanos() / 1e9);
+    }
+
+    private void addReaderCounter(String name, Tags tags, double total) {
+        readerCounters.add(registry.counter(name, tags));
+        readerCounters.getLast().increment(total);
     }
 
     private static void addDamage(Samples samples, ClusterView view) {

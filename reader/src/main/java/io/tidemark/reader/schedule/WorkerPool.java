@@ -2,6 +2,7 @@ package io.tidemark.reader.schedule;
 
 import com.google.common.collect.AbstractIterator;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.proto.NodeReport;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class WorkerPool implements AutoCloseable {
     // Guarded by lock.
     private final FairCallQueue queue;
     private final Deque<Condition> idleWorkers = new ArrayDeque<>();
+    private final BatchCounters batchCounters = new BatchCounters();
     private long busyNanos;
     private boolean hasTimedWaiter;
     private boolean isClosed;
@@ -69,6 +71,15 @@ public final class WorkerPool implements AutoCloseable {
         lock.lock();
         try {
             return busyNanos;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    public void fillReport(NodeReport.Builder report) {
+        lock.lock();
+        try {
+            batchCounters.fillReport(report);
         } finally {
             lock.unlock();
         }
@@ -126,6 +137,7 @@ public final class WorkerPool implements AutoCloseable {
             long nowNanos = System.nanoTime();
             queue.finishTurn(finished, nowNanos);
             busyNanos += nowNanos - finished.startNanos;
+            batchCounters.recordBatch(finished.calls, finished.startNanos, nowNanos);
             return isClosed ? null : startTurn(nowNanos);
         } finally {
             lock.unlock();

@@ -74,8 +74,14 @@ public final class AnswerSampler implements ReplayListener {
 
     /** Checks the samples on all cores. {@code mirror} must hold every write of the trial. */
     public TrialReport.Answers checkSamples(ReferenceMirror mirror) {
+        return checkSamples(mirror, Integer.MAX_VALUE);
+    }
+
+    /** Checks only the newest {@code maxCount} samples. */
+    TrialReport.Answers checkSamples(ReferenceMirror mirror, int maxCount) {
+        List<Sample> allSamples = listSamples();
         return summarizeVerdicts(
-                listSamples().parallelStream()
+                allSamples.subList(Math.max(0, allSamples.size() - maxCount), allSamples.size()).parallelStream()
                         .map(sample -> mirror.isForPeer()
                                 ? checkPeerSample(mirror.getCollection(sample.collection()), sample)
                                 : checkSample(mirror.getCollection(sample.collection()), sample))

@@ -98,7 +98,7 @@ public final class LatencyRecorder implements ReplayListener {
         return createReport(
                 rate,
                 duration,
-                new TrialReport.Answers(0, 0, List.of(), 0, Map.of()),
+                TrialReport.Answers.NONE,
                 TrialReport.Backlog.of(List.of(), duration),
                 Map.of(),
                 workloadPassCount);

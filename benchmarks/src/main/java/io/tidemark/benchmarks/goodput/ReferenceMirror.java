@@ -26,6 +26,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -48,6 +50,12 @@ public final class ReferenceMirror implements ReplayListener {
     private final @Nullable Analyzer analyzer;
     private final Map<String, ReferenceCollection> collections = new ConcurrentHashMap<>();
     private final Queue<CommittedWrite> unappliedWrites = new ConcurrentLinkedQueue<>();
+
+    /** The commit timestamps of the writes that {@link #applyAcknowledgedWrites} has applied since the last settlement. */
+    private final Set<Long> appliedTimestamps = ConcurrentHashMap.newKeySet();
+
+    /** A settlement must find each acknowledged write in {@link #unappliedWrites} or in {@link #appliedTimestamps}. */
+    private final ReadWriteLock settlementLock = new ReentrantReadWriteLock();
 
     /** For each collection with writes of unknown outcome, their highest commit_deadline_ts. */
     private final Map<String, Long> commitDeadlines = new ConcurrentHashMap<>();
@@ -110,9 +118,38 @@ public final class ReferenceMirror implements ReplayListener {
 
     /** Applies the recorded writes. No write may be in flight. The change feed settles those of unknown outcome. */
     public void applyRecordedWrites() {
-        if (!isForPeer()) {
-            settleUnknownWrites();
+        settlementLock.writeLock().lock();
+        try {
+            if (!isForPeer()) {
+                settleUnknownWrites();
+            }
+            applyQueuedWrites();
+        } finally {
+            settlementLock.writeLock().unlock();
         }
+    }
+
+    /** Applies the writes that are acknowledged so far. Many threads may call it, also while writes are in flight. */
+    public void applyAcknowledgedWrites() {
+        while (hasUnappliedWrites()) {
+            settlementLock.readLock().lock();
+            try {
+                CommittedWrite write = unappliedWrites.poll();
+                if (write != null) {
+                    appliedTimestamps.add(write.commitTs());
+                    getCollection(write.collection()).applyWrite(write.commitTs(), write.request());
+                }
+            } finally {
+                settlementLock.readLock().unlock();
+            }
+        }
+    }
+
+    public boolean hasUnappliedWrites() {
+        return !unappliedWrites.isEmpty();
+    }
+
+    private void applyQueuedWrites() {
         // Each request is released once it is applied, or a large load would be on the heap twice.
         LongStream.range(0, unappliedWrites.size())
                 .parallel()
@@ -131,7 +168,9 @@ public final class ReferenceMirror implements ReplayListener {
     private void settleUnknownWrites() {
         long watermarkTs = getClient().getStatus().watermarkTs();
         Set<Long> acknowledged =
-                unappliedWrites.stream().map(CommittedWrite::commitTs).collect(Collectors.toSet());
+                unappliedWrites.stream().map(CommittedWrite::commitTs).collect(Collectors.toCollection(HashSet::new));
+        acknowledged.addAll(appliedTimestamps);
+        appliedTimestamps.clear();
         long endTs = LongStream.concat(
                         LongStream.of(watermarkTs),
                         Stream.concat(acknowledged.stream(), commitDeadlines.values().stream())

@@ -30,6 +30,24 @@ public record TrialReport(
         Map<String, Double> cpuSeconds,
         double workloadPassCount) {
 
+    TrialReport withAnswers(Answers checkedAnswers) {
+        return new TrialReport(
+                rate,
+                durationSeconds,
+                changesPerSecond,
+                queries,
+                writes,
+                staleness,
+                minTsQueries,
+                sendDelay,
+                writeSendDelay,
+                queriesByGroup,
+                checkedAnswers,
+                backlog,
+                cpuSeconds,
+                workloadPassCount);
+    }
+
     /** The mean vector recall of {@code sampleCount} queries. */
     public record Recall(
             int sampleCount,
@@ -71,7 +89,9 @@ public record TrialReport(
             long wrongCount,
             List<String> violations,
             int refusedProbeCount,
-            Map<String, Recall> recallByGroup) {}
+            Map<String, Recall> recallByGroup) {
+        static final Answers NONE = new Answers(0, 0, List.of(), 0, Map.of());
+    }
 
     /** @param growthRowsPerSecond the change in mean delta rows from the trial's first half to its second */
     public record Backlog(

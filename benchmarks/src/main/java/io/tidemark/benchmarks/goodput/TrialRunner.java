@@ -23,15 +23,18 @@ public record TrialRunner(
         int samplesPerClass) {
     private static final long STOP_POLL_NANOS = 100_000_000;
 
+    /** A trial whose report lacks the answers, because its samples are not yet checked. */
+    public record SampledTrial(TrialReport report, AnswerSampler sampler) {}
+
     private record CpuUsage(Duration duration, Map<String, Double> secondsByRole) {}
 
     public TrialReport runTrial(double rate, Duration warmUp, Duration duration) {
-        return measureTrial(rate, warmUp, duration, false, () -> {});
+        return measureTrial(rate, warmUp, duration, false);
     }
 
     /** Ends the trial as soon as it has failed the latency gate. The report then covers the time until then. */
     public TrialReport runTrialUntilFailure(double rate, Duration warmUp, Duration duration) {
-        return measureTrial(rate, warmUp, duration, true, () -> {});
+        return measureTrial(rate, warmUp, duration, true);
     }
 
     public TrialRunner withSamplesPerClass(int sampleCount) {
@@ -45,11 +48,18 @@ public record TrialRunner(
         return recorder.createRequestReport(rate, duration, replayer.getPassCount());
     }
 
-    /** @param boundaryListener runs at the start and at the end of the measured period */
-    public TrialReport measureTrial(
-            double rate, Duration warmUp, Duration duration, boolean stopsAtFailure, Runnable boundaryListener) {
+    private TrialReport measureTrial(double rate, Duration warmUp, Duration duration, boolean stopsAtFailure) {
         // Collects the garbage of the load and of earlier checks now: a pause in the trial would count as latency.
         System.gc();
+        TrialReport report =
+                checkAnswers(sampleTrial(rate, warmUp, duration, stopsAtFailure, () -> {}), Integer.MAX_VALUE);
+        mirror.discardHistory();
+        return report;
+    }
+
+    /** @param boundaryListener runs at the start and at the end of the measured period */
+    public SampledTrial sampleTrial(
+            double rate, Duration warmUp, Duration duration, boolean stopsAtFailure, Runnable boundaryListener) {
         long startNanos = System.nanoTime() + warmUp.toNanos();
         long endNanos = startNanos + duration.toNanos();
         LatencyRecorder recorder = new LatencyRecorder(new StalenessTracker(), startNanos);
@@ -73,16 +83,20 @@ public record TrialRunner(
                     isStopped);
         }
         mirror.applyRecordedWrites();
-        TrialReport.Answers answers = sampler.checkSamples(mirror);
-        mirror.discardHistory();
         CpuUsage usage = cpuUsage.join();
-        return recorder.createReport(
+        TrialReport report = recorder.createReport(
                 rate,
                 usage.duration(),
-                answers,
+                TrialReport.Answers.NONE,
                 TrialReport.Backlog.of(statuses.join(), usage.duration()),
                 usage.secondsByRole(),
                 replayer.getPassCount());
+        return new SampledTrial(report, sampler);
+    }
+
+    /** Returns the complete report, from at most {@code maxSampleCount} samples. The mirror must still hold their snapshots. */
+    public TrialReport checkAnswers(SampledTrial trial, int maxSampleCount) {
+        return trial.report().withAnswers(trial.sampler().checkSamples(mirror, maxSampleCount));
     }
 
     private CpuUsage measureCpuUsage(

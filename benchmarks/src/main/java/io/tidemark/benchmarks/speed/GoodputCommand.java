@@ -43,8 +43,12 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class GoodputCommand implements Callable<Integer> {
     private static final int MAX_QUERY_COUNT = 500_000;
-    private static final Duration FULL_DURATION = Duration.ofSeconds(60);
+    private static final Duration FULL_DURATION = Duration.ofSeconds(40);
+    private static final Duration SEARCH_WARM_UP = Duration.ofSeconds(20);
+
     private static final Duration QUICK_DURATION = Duration.ofSeconds(30);
+    /** The part of the time limit for starting this JVM, checking the answers and deleting the files. */
+    private static final Duration RESERVED_DURATION = Duration.ofSeconds(70);
 
     @Spec
     private CommandSpec spec;
@@ -62,8 +66,10 @@ public final class GoodputCommand implements Callable<Integer> {
     @Option(names = "--quick", description = "Runs one trial at --rate, and does not search the goodput.")
     private boolean isQuick;
 
-    @Option(names = "--plain-http", description = "Sends one HTTP request a call, without the Java client's batches.")
-    private boolean isPlainHttp;
+    @Option(
+            names = "--batches",
+            description = "Joins the calls of each 5 ms into one request. Otherwise each call is one HTTP request.")
+    private boolean usesBatches;
 
     @Option(
             names = "--rate",
@@ -118,7 +124,7 @@ public final class GoodputCommand implements Callable<Integer> {
             names = "--duration",
             paramLabel = "<duration>",
             converter = DurationConverter.class,
-            description = "Measured time of a trial. Default: 60s, or 30s with --quick.")
+            description = "Measured time of a trial. Default: 40s, or 30s with --quick.")
     private @Nullable Duration requestedDuration;
 
     @Option(
@@ -160,7 +166,16 @@ public final class GoodputCommand implements Callable<Integer> {
                 seed,
                 documentCount,
                 row.computeCollectionCount(documentCount),
-                Math.min(documentCount, MAX_QUERY_COUNT),
+                (int) Math.min(
+                        MAX_QUERY_COUNT,
+                        isQuick
+                                ? 2L
+                                        * getRate()
+                                        * quickWarmUp
+                                                .plus(getDuration())
+                                                .plusSeconds(1)
+                                                .toSeconds()
+                                : documentCount),
                 2);
         String cpus = CpuAssignment.reserveClusterCpus(clusterCoreCount);
         Path output = Files.createTempDirectory(Files.createDirectories(outputDirectory), row + "-");
@@ -174,7 +189,7 @@ public final class GoodputCommand implements Callable<Integer> {
                 printProgress(
                         "started " + cluster.listNodes().size() + " nodes on CPUs " + cpus + "; logs are in " + output);
                 try (LoadedCluster loaded = new LoadedCluster(
-                        cluster, List.of(cpus.split(",", -1)), workload.join(), row, isPlainHttp, timeSeries)) {
+                        cluster, List.of(cpus.split(",", -1)), workload.join(), row, usesBatches, timeSeries)) {
                     printProgress("loaded in " + Math.round(loaded.getLoad().searchableSeconds()) + " s");
                     return measureCluster(loaded) ? 0 : 1;
                 }
@@ -234,10 +249,15 @@ public final class GoodputCommand implements Callable<Integer> {
 
     /** Prints the two JSON lines, and returns whether the reported trial passed and no trial had a wrong answer. */
     private boolean measureCluster(LoadedCluster cluster) {
-        TrialSeries trials =
-                new TrialSeries(cluster, getDuration(), startNanos + timeLimit.toNanos(), this::printProgress);
+        TrialSeries trials = new TrialSeries(
+                cluster,
+                getDuration(),
+                startNanos + timeLimit.minus(RESERVED_DURATION).toNanos(),
+                this::printProgress);
         Map<String, Object> figures = new LinkedHashMap<>();
         figures.put("row", row.toString());
+        cluster.warmUp(getRate(), isQuick ? quickWarmUp : SEARCH_WARM_UP);
+        printProgress("warmed up");
         Measurement measurement = isQuick ? runQuickTrial(trials) : searchGoodput(trials, figures);
         List<Gate> failedGates = new ArrayList<>(measurement.listFailedGates());
         if (isQuick) {
@@ -251,7 +271,7 @@ public final class GoodputCommand implements Callable<Integer> {
         }
         figures.put("failed_gates", failedGates);
         figures.put("wrong_count", trials.countWrongAnswers());
-        figures.put("plain_http", isPlainHttp);
+        figures.put("batches", usesBatches);
         figures.put("document_count", cluster.getLoad().documentCount());
         figures.put("core_count", clusterCoreCount);
         figures.put("cpu", HostCounters.describeCpu());
@@ -262,8 +282,8 @@ public final class GoodputCommand implements Callable<Integer> {
     }
 
     private Measurement runQuickTrial(TrialSeries trials) {
-        trials.runQuickTrial(getRate(), quickWarmUp);
-        return trials.findMeasurement(getRate());
+        trials.runQuickTrial(getRate());
+        return trials.checkAnswers(getRate());
     }
 
     private Measurement searchGoodput(TrialSeries trials, Map<String, Object> figures) {
@@ -271,7 +291,7 @@ public final class GoodputCommand implements Callable<Integer> {
         figures.put("goodput", trials.countWrongAnswers() > 0 ? 0 : Math.round(result.goodput()));
         figures.put("failed_rate", Math.round(result.failedRate()));
         figures.put("short_trial_rate", Math.round(result.shortTrialRate()));
-        return trials.findMeasurement(result.goodput());
+        return trials.checkAnswers(result.goodput());
     }
 
     private long getElapsedSeconds() {

@@ -7,11 +7,10 @@ import io.tidemark.benchmarks.goodput.ReferenceMirror;
 import io.tidemark.benchmarks.goodput.TimeSeries;
 import io.tidemark.benchmarks.goodput.TrialReport;
 import io.tidemark.benchmarks.goodput.TrialRunner;
+import io.tidemark.benchmarks.replay.HttpEngine;
 import io.tidemark.benchmarks.replay.Loader;
-import io.tidemark.benchmarks.replay.PlainHttpEngine;
 import io.tidemark.benchmarks.replay.Replayer;
 import io.tidemark.benchmarks.replay.RevisingSource;
-import io.tidemark.benchmarks.replay.SearchEngine;
 import io.tidemark.benchmarks.replay.TidemarkEngine;
 import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.client.ClientOptions;
@@ -25,12 +24,17 @@ import java.util.concurrent.CompletableFuture;
 /** The clients, the replayer and the reference of a cluster that holds a workload's documents. */
 final class LoadedCluster implements AutoCloseable {
     private static final int LOAD_PARALLELISM = 8;
+    /** Most tenants need one small batch, so latency bounds their load. */
+    private static final int TENANT_LOAD_PARALLELISM = 32;
+
+    private static final Duration MAX_WARM_UP_EXTENSION = Duration.ofMinutes(1);
 
     private final ManagedCluster cluster;
     private final List<String> cpus;
     private final TidemarkClient retryingClient;
-    private final TidemarkClient batchingClient;
-    private final PlainHttpEngine plainEngine;
+    private final TidemarkClient statusClient;
+    private final HttpEngine engine;
+    private final ReferenceUpdater referenceUpdater;
     private final Loader.Result load;
     private final TrialRunner runner;
 
@@ -40,27 +44,25 @@ final class LoadedCluster implements AutoCloseable {
             List<String> cpus,
             Workload workload,
             Row row,
-            boolean isPlainHttp,
+            boolean usesBatches,
             TimeSeries timeSeries) {
         this.cluster = cluster;
         this.cpus = cpus;
-        int documentsPerPartition = row.getDocumentsPerPartition();
         retryingClient = new TidemarkClient(cluster.getBrokers());
-        batchingClient = new TidemarkClient(cluster.getBrokers(), ClientOptions.NO_RETRIES);
-        plainEngine = new PlainHttpEngine(cluster.getBrokers(), documentsPerPartition);
+        statusClient = new TidemarkClient(cluster.getBrokers(), ClientOptions.NO_RETRIES);
+        TidemarkEngine collectionCreator = new TidemarkEngine(retryingClient, row.getDocumentsPerPartition(), null);
+        engine = new HttpEngine(cluster.getBrokers(), collectionCreator, usesBatches);
         CompletableFuture<RevisingSource> source = CompletableFuture.supplyAsync(() -> new RevisingSource(workload));
         ReferenceMirror mirror = new ReferenceMirror(retryingClient, null);
-        load = new Loader(new TidemarkEngine(retryingClient, documentsPerPartition, null), mirror, LOAD_PARALLELISM)
+        referenceUpdater = new ReferenceUpdater(mirror);
+        load = new Loader(engine, mirror, row == Row.TENANTS ? TENANT_LOAD_PARALLELISM : LOAD_PARALLELISM)
                 .loadWorkload(workload);
         // A broker loads classes at its first scrape, which must not delay a trial.
         StageCounters.scrapeBrokers(cluster.getBrokers());
-        mirror.applyRecordedWrites();
-        SearchEngine engine =
-                isPlainHttp ? plainEngine : new TidemarkEngine(batchingClient, documentsPerPartition, null);
         runner = new TrialRunner(
                 engine,
                 new Replayer(engine, source.join()),
-                batchingClient::getStatus,
+                statusClient::getStatus,
                 mirror,
                 new CpuMonitor(cluster.getDescriptorFile()),
                 timeSeries,
@@ -71,8 +73,23 @@ final class LoadedCluster implements AutoCloseable {
         return load;
     }
 
+    /** Replays for {@code minDuration}, and then until the reference has caught up with the load. */
+    void warmUp(double rate, Duration minDuration) {
+        long endNanos = System.nanoTime() + minDuration.toNanos();
+        Replayer replayer = runner.replayer();
+        replayer.replayWorkload(
+                rate,
+                replayer.computeWriteRate(rate),
+                minDuration.plus(MAX_WARM_UP_EXTENSION),
+                List.of(runner.mirror()),
+                () -> System.nanoTime() - endNanos > 0 && !runner.mirror().hasUnappliedWrites());
+        runner.mirror().applyRecordedWrites();
+    }
+
     TrialReport runUncheckedTrial(double rate, Duration warmUp, Duration duration) {
-        return runner.runUncheckedTrial(rate, warmUp, duration);
+        TrialReport report = runner.runUncheckedTrial(rate, warmUp, duration);
+        runner.mirror().applyRecordedWrites();
+        return report;
     }
 
     Measurement measureTrial(
@@ -80,16 +97,23 @@ final class LoadedCluster implements AutoCloseable {
         List<Long> pids = cluster.listNodes().stream().map(ClusterNode::pid).toList();
         List<HostCounters> host = new ArrayList<>();
         List<StageCounters> stages = new ArrayList<>();
-        TrialReport report = runner.withSamplesPerClass(samplesPerClass)
-                .measureTrial(rate, warmUp, duration, stopsAtFailure, () -> {
+        TrialRunner.SampledTrial trial = runner.withSamplesPerClass(samplesPerClass)
+                .sampleTrial(rate, warmUp, duration, stopsAtFailure, () -> {
                     stages.add(StageCounters.scrapeBrokers(cluster.getBrokers()));
                     host.add(HostCounters.readCounters(cpus, pids));
                 });
         return new Measurement(
-                report,
+                trial.report(),
+                trial.sampler(),
                 stages.getLast().subtractCounters(stages.getFirst()),
                 host.getLast().computeStealPercent(host.getFirst()),
                 host.getLast().computeCompilerSeconds(host.getFirst()));
+    }
+
+    Measurement checkAnswers(Measurement measurement, int maxSampleCount) {
+        referenceUpdater.rethrowFailure();
+        return measurement.withReport(runner.checkAnswers(
+                new TrialRunner.SampledTrial(measurement.report(), measurement.sampler()), maxSampleCount));
     }
 
     /** Sends nothing for twice {@code duration}, and returns the CPU seconds of each role in the second half. */
@@ -103,8 +127,9 @@ final class LoadedCluster implements AutoCloseable {
     @Override
     public void close() {
         runner.replayer().close();
-        plainEngine.close();
-        batchingClient.close();
+        referenceUpdater.close();
+        engine.close();
+        statusClient.close();
         retryingClient.close();
     }
 }

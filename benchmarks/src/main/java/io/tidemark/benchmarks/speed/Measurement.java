@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks.speed;
 
+import io.tidemark.benchmarks.goodput.AnswerSampler;
 import io.tidemark.benchmarks.goodput.Gate;
 import io.tidemark.benchmarks.goodput.TrialReport;
 import java.math.BigDecimal;
@@ -11,11 +12,16 @@ import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 
 /**
- * One trial with checked answers, and its figures for the output.
+ * One full or quick trial, and its figures for the output.
  *
  * @param stages the increase of the counters during the trial
  */
-record Measurement(TrialReport report, StageCounters stages, double stealPercent, double compilerSeconds) {
+record Measurement(
+        TrialReport report, AnswerSampler sampler, StageCounters stages, double stealPercent, double compilerSeconds) {
+    Measurement withReport(TrialReport checkedReport) {
+        return new Measurement(checkedReport, sampler, stages, stealPercent, compilerSeconds);
+    }
+
     List<Gate> listFailedGates() {
         return Gate.listFailedGates(report);
     }

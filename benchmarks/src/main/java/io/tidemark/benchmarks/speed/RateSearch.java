@@ -4,13 +4,13 @@ import java.time.Duration;
 
 /**
  * Finds the goodput within a time limit. Short trials follow the highest rate that meets the latency gates, with a shrinking step,
- * and also warm up the JVMs. Only a full trial, which applies every gate, can establish a goodput.
+ * and also warm up the JVMs. Only a full trial, which spans several merges, can establish a goodput.
  */
 final class RateSearch {
     /** A failure among these first trials may come from cold JVMs, so it does not shrink the step. */
-    private static final int WARM_UP_TRIAL_COUNT = 7;
+    private static final int WARM_UP_TRIAL_COUNT = 6;
 
-    private static final int SHORT_TRIAL_COUNT = 15;
+    private static final int SHORT_TRIAL_COUNT = 14;
     private static final double FIRST_SHORT_TRIAL_STEP = 1.5;
     private static final double MIN_SHORT_TRIAL_STEP = 1.07;
     private static final double WARM_UP_FAILURE_STEP = 1.2;

@@ -5,17 +5,20 @@ import io.tidemark.benchmarks.goodput.ReportFormatter;
 import io.tidemark.benchmarks.goodput.TrialReport;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** Runs the trials of one cluster, prints each one, and keeps those with checked answers. */
+/** Runs the trials of one cluster, prints each one, and keeps the full and quick ones. */
 final class TrialSeries implements RateSearch.Trials {
     private static final Duration SHORT_WARM_UP = Duration.ofSeconds(1);
     private static final Duration SHORT_DURATION = Duration.ofSeconds(5);
     private static final Duration FULL_WARM_UP = Duration.ofSeconds(3);
-    private static final int FULL_SAMPLES_PER_CLASS = 50;
+    private static final int FULL_SAMPLES_PER_CLASS = 40;
+    private static final int OTHER_TRIAL_SAMPLE_COUNT = 16;
     private static final int QUICK_SAMPLES_PER_CLASS = 5;
 
     private final LoadedCluster cluster;
@@ -34,33 +37,38 @@ final class TrialSeries implements RateSearch.Trials {
 
     @Override
     public boolean runShortTrial(double rate) {
-        TrialReport report = cluster.runUncheckedTrial(rate, SHORT_WARM_UP, SHORT_DURATION);
-        boolean hasPassed = Collections.disjoint(Gate.listFailedGates(report), Gate.REQUEST_GATES);
+        return judgeTrial("short", cluster.runUncheckedTrial(rate, SHORT_WARM_UP, SHORT_DURATION), Gate.REQUEST_GATES);
+    }
+
+    /** Leaves the gates on answers to {@link #checkAnswers}, which takes as long as a trial. */
+    @Override
+    public boolean runFullTrial(double rate) {
+        measurements.add(cluster.measureTrial(rate, FULL_WARM_UP, duration, FULL_SAMPLES_PER_CLASS, true));
+        return judgeTrial(
+                "full",
+                measurements.getLast().report(),
+                EnumSet.complementOf(EnumSet.of(Gate.CORRECTNESS, Gate.VECTOR_RECALL)));
+    }
+
+    void runQuickTrial(double rate) {
+        measurements.add(cluster.measureTrial(rate, FULL_WARM_UP, duration, QUICK_SAMPLES_PER_CLASS, false));
+    }
+
+    private boolean judgeTrial(String kind, TrialReport report, Set<Gate> gates) {
+        List<Gate> failedGates =
+                Gate.listFailedGates(report).stream().filter(gates::contains).toList();
         progress.accept(String.format(
                 Locale.ROOT,
-                "short trial at %.0f queries/s %s: p50 %.0f ms, p99 %.0f ms, %.1f%% refused, write p99 %.0f ms",
-                rate,
-                hasPassed ? "passes" : "fails",
+                "%s trial at %.0f/s: p50 %.0f ms, p99 %.0f ms, %.1f%% refused, write p99 %.0f ms, send delay p99 %.0f ms: %s",
+                kind,
+                report.rate(),
                 report.queries().p50Ms(),
                 report.queries().p99Ms(),
                 100 * Measurement.computeRefusedShare(report),
-                report.writes().p99Ms()));
-        return hasPassed;
-    }
-
-    @Override
-    public boolean runFullTrial(double rate) {
-        recordMeasurement(cluster.measureTrial(rate, FULL_WARM_UP, duration, FULL_SAMPLES_PER_CLASS, true));
-        return measurements.getLast().listFailedGates().isEmpty();
-    }
-
-    void runQuickTrial(double rate, Duration warmUp) {
-        recordMeasurement(cluster.measureTrial(rate, warmUp, duration, QUICK_SAMPLES_PER_CLASS, false));
-    }
-
-    private void recordMeasurement(Measurement measurement) {
-        measurements.add(measurement);
-        progress.accept(ReportFormatter.formatReport(measurement.report()));
+                report.writes().p99Ms(),
+                report.sendDelay().p99Ms(),
+                failedGates.isEmpty() ? "passes" : "fails " + failedGates));
+        return failedGates.isEmpty();
     }
 
     @Override
@@ -68,12 +76,21 @@ final class TrialSeries implements RateSearch.Trials {
         return Duration.ofNanos(deadlineNanos - System.nanoTime());
     }
 
-    /** Returns the trial at {@code rate}, or the last trial if none had that rate. */
-    Measurement findMeasurement(double rate) {
-        return measurements.stream()
-                .filter(measurement -> measurement.report().rate() == rate)
+    /** Checks a few samples of every trial and all of the one that it returns: the trial at {@code rate}, or else the last. */
+    Measurement checkAnswers(double rate) {
+        int reportedIndex = IntStream.range(0, measurements.size())
+                .filter(index -> measurements.get(index).report().rate() == rate)
                 .findFirst()
-                .orElse(measurements.getLast());
+                .orElse(measurements.size() - 1);
+        for (int index = 0; index < measurements.size(); index++) {
+            Measurement checked = cluster.checkAnswers(
+                    measurements.get(index), index == reportedIndex ? Integer.MAX_VALUE : OTHER_TRIAL_SAMPLE_COUNT);
+            measurements.set(index, checked);
+            if (index == reportedIndex || checked.report().answers().wrongCount() > 0) {
+                progress.accept(ReportFormatter.formatReport(checked.report()));
+            }
+        }
+        return measurements.get(reportedIndex);
     }
 
     long countWrongAnswers() {

@@ -1,0 +1,93 @@
+package io.tidemark.benchmarks.replay;
+
+import io.tidemark.benchmarks.workload.Workload;
+import io.tidemark.client.ApiError;
+import io.tidemark.client.Json;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SearchResponse;
+import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.WriteRequest;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.io.entity.EntityUtils;
+
+/** Sends searches and writes in a form that every release accepts. The Java client adds fields that older brokers refuse. */
+public final class HttpEngine implements SearchEngine, AutoCloseable {
+    @SuppressWarnings("ArrayRecordComponent") // The body is parsed once and never compared.
+    record Response(int status, byte[] body) {
+        static Response readResponse(ClassicHttpResponse response) throws IOException {
+            return new Response(response.getCode(), EntityUtils.toByteArray(response.getEntity()));
+        }
+    }
+
+    private record WriteResponse(long commitTs) {}
+
+    private record ErrorResponse(ApiError error) {}
+
+    private final List<ConnectionPool> brokers;
+    private final TidemarkEngine collectionCreator;
+    private final boolean usesBatches;
+    private final Operation searches;
+    private final Operation writes;
+
+    /** @param usesBatches whether concurrent calls share requests to {@code /v1/batch}; otherwise each call is one HTTP request */
+    public HttpEngine(List<URI> brokerUrls, TidemarkEngine collectionCreator, boolean usesBatches) {
+        this.collectionCreator = collectionCreator;
+        this.usesBatches = usesBatches;
+        brokers = brokerUrls.stream().map(ConnectionPool::new).toList();
+        searches = new Operation("/search");
+        writes = new Operation("/write");
+    }
+
+    @Override
+    public void createCollection(Workload.CollectionLine collection) {
+        collectionCreator.createCollection(collection);
+    }
+
+    @Override
+    public long write(String collection, WriteRequest request) {
+        return writes.sendCall(collection, request, WriteResponse.class).commitTs();
+    }
+
+    @Override
+    public SearchResponse search(String collection, SearchRequest request) {
+        return searches.sendCall(collection, request, SearchResponse.class);
+    }
+
+    @Override
+    public void close() {
+        brokers.forEach(ConnectionPool::close);
+    }
+
+    /** Each operation has its own rotation, so that every broker gets an equal share of it. */
+    private final class Operation {
+        private final String pathSuffix;
+        private final AtomicInteger callCount = new AtomicInteger();
+        private final BatchSender batchSender = new BatchSender(brokers);
+
+        Operation(String pathSuffix) {
+            this.pathSuffix = pathSuffix;
+        }
+
+        <T> T sendCall(String collection, Object request, Class<T> responseType) {
+            String path = "/v1/collections/" + collection + pathSuffix;
+            byte[] body = Json.MAPPER.writeValueAsBytes(request);
+            Response response = usesBatches && body.length <= BatchSender.MAX_BODY_BYTES
+                    ? batchSender.sendCall(path, body)
+                    : brokers.get(Math.floorMod(callCount.getAndIncrement(), brokers.size()))
+                            .postRequest(path, body, Response::readResponse);
+            if (response.status() != 200) {
+                throw new TidemarkClientException(
+                        response.status(),
+                        Json.MAPPER
+                                .readValue(response.body(), ErrorResponse.class)
+                                .error(),
+                        null);
+            }
+            return Json.MAPPER.readValue(response.body(), responseType);
+        }
+    }
+}

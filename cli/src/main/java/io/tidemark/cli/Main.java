@@ -30,6 +30,7 @@ public final class Main {
             CredentialsCommand.class,
             ImportCommand.class,
             ExportCommand.class,
+            BackupCommand.class,
             RecoverCommand.class,
             SearchCommand.class,
             StatusCommand.class,

@@ -340,7 +340,7 @@ class ClusterIdentityTest {
         assertThat(result.exitStatus()).isOne();
         assertThat(result.errors()).contains("--catalog " + completeKey);
 
-        CommandResult.runCommand(broker, "recover", "--object-store=" + copy, "--overwrite", "--catalog=" + completeKey)
+        CommandResult.runCommand(broker, "recover", "--object-store=" + copy, "--replace", "--catalog=" + completeKey)
                 .requireSuccess();
         FOREIGN_COLLECTIONS.forEach(
                 name -> assertThat(readContent(client, name)).isEqualTo(foreignContents.get(name)));

@@ -28,6 +28,7 @@ import io.tidemark.client.WriteRequest;
 import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -260,12 +261,16 @@ class RepairModelTest {
                     getCopy().resolve("catalog-" + commitTs),
                     Bytes.concat(Hashing.crc32c().hashBytes(content).asBytes(), content));
         }
-        CommandResult result = CommandResult.runCommand(
-                cluster.getBrokers().getFirst(), "recover", "--object-store=" + getCopy(), "--overwrite");
-        assertThat(result.output())
-                .contains("and parts of those through " + commitTs)
-                .doesNotContain("damaged");
+        URI broker = cluster.getBrokers().getFirst();
+        String storeOption = "--object-store=" + getCopy();
+        long createdTs = client.getCollection(COLLECTION).createdTs();
+        CommandResult result = CommandResult.runCommand(broker, "recover", storeOption, "--replace");
+        assertThat(result.errors()).contains("no snapshot in common").doesNotContain("damaged");
         assertThat(result.exitStatus()).isOne();
+        assertThat(client.getCollection(COLLECTION).createdTs()).isEqualTo(createdTs);
+        assertThat(CommandResult.runCommand(broker, "recover", storeOption, "--replace", "--latest")
+                        .requireSuccess())
+                .contains("and parts of those through " + commitTs);
     }
 
     private void writeOperations(int operationCount) {

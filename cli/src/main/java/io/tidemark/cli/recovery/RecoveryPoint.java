@@ -10,38 +10,54 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** The timestamp at which each partition of a collection is read. If they are equal, the result is a snapshot. */
-public record RecoveryPoint(Collection collection, Map<Integer, Long> tsByPartition) {
-    /** Returns the newest snapshot that all partitions have flushed. One that no longer has it is read at its oldest. */
-    public static RecoveryPoint findSnapshot(Checkpoint backup, Collection collection) {
-        RecoveryPoint latest = findLatest(backup, collection);
-        long snapshotTs = latest.getCompleteThroughTs();
-        return new RecoveryPoint(
+record RecoveryPoint(Collection collection, Map<Integer, Long> tsByPartition) {
+    /** Returns the snapshot of a backup, or else the newest that all of the collection's partitions have flushed. */
+    static RecoveryPoint findSnapshot(Checkpoint checkpoint, Collection collection) {
+        return findClosest(
+                checkpoint,
                 collection,
-                Maps.toMap(
-                        latest.tsByPartition().keySet(),
-                        partition -> Math.max(snapshotTs, Checkpoints.getOldestSnapshotTs(backup, partition))));
+                checkpoint.getSnapshotTs() != 0
+                        ? checkpoint.getSnapshotTs()
+                        : findLatest(checkpoint, collection).getCompleteThroughTs());
     }
 
     /** Returns everything that each partition has flushed. */
-    public static RecoveryPoint findLatest(Checkpoint backup, Collection collection) {
+    static RecoveryPoint findLatest(Checkpoint checkpoint, Collection collection) {
         Map<Integer, Long> tsByPartition = new HashMap<>();
-        for (int partition : Partitioning.listPartitions(collection, backup.getManifestsCount())) {
-            tsByPartition.put(partition, backup.getManifests(partition).getFlushedTs());
+        for (int partition : Partitioning.listPartitions(collection, checkpoint.getManifestsCount())) {
+            tsByPartition.put(partition, checkpoint.getManifests(partition).getFlushedTs());
         }
         return new RecoveryPoint(collection, tsByPartition);
     }
 
-    public boolean isSnapshot() {
+    /** Returns the snapshot that is closest to {@code snapshotTs} in each partition. */
+    static RecoveryPoint findClosest(Checkpoint checkpoint, Collection collection, long snapshotTs) {
+        return new RecoveryPoint(
+                collection,
+                Map.copyOf(Maps.transformEntries(
+                        findLatest(checkpoint, collection).tsByPartition(),
+                        (partition, flushedTs) -> Math.min(
+                                flushedTs,
+                                Math.max(snapshotTs, Checkpoints.getOldestSnapshotTs(checkpoint, partition))))));
+    }
+
+    RecoveryPoint withTs(int partition, long ts) {
+        Map<Integer, Long> changed = new HashMap<>(tsByPartition);
+        changed.put(partition, ts);
+        return new RecoveryPoint(collection, changed);
+    }
+
+    boolean isSnapshot() {
         return getCompleteThroughTs() == getLostAfterTs();
     }
 
     /** Every write request with a {@code commit_ts} through this one is recovered whole. */
-    public long getCompleteThroughTs() {
+    long getCompleteThroughTs() {
         return Collections.min(tsByPartition.values());
     }
 
     /** Every write request with a later {@code commit_ts} is lost whole. */
-    public long getLostAfterTs() {
+    long getLostAfterTs() {
         return Collections.max(tsByPartition.values());
     }
 }

@@ -3,135 +3,217 @@ package io.tidemark.cli.recovery;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.api.cluster.DamagedSegment;
-import io.tidemark.api.proto.Attribute;
-import io.tidemark.api.proto.Attributes;
+import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
-import io.tidemark.api.proto.PartitionManifest;
-import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.SegmentDamage;
-import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.api.proto.StoredDocument;
-import io.tidemark.api.proto.Value;
-import io.tidemark.broker.catalog.ClientVectors;
-import io.tidemark.cli.importer.Operation;
-import io.tidemark.client.DenseVector;
-import io.tidemark.client.Document;
-import io.tidemark.index.partition.PartitionIndex;
-import io.tidemark.index.partition.PartitionOptions;
-import io.tidemark.index.partition.PartitionSnapshot;
+import io.tidemark.cli.backup.ParallelTasks;
 import io.tidemark.index.segment.CorruptSegmentException;
-import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.Segment;
 import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.index.segment.VerifiedFiles;
+import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.stored.StoredTextComponent;
+import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** A temporary local copy of one partition's rows and text, which {@link #close} deletes. */
-public final class StoredPartition implements AutoCloseable {
-    private static final int PAGE_DOCUMENT_COUNT = 5000;
-    private static final int PAGE_BYTES = 8 << 20;
-    private static final PartitionOptions OPTIONS = new PartitionOptions(
-            List.of(StoredTextComponent.INSTANCE),
-            () -> Retention.KEEP_ALL,
-            Runnable::run,
-            Runnable::run,
-            PartitionOptions.DEFAULT_HEAD_OPERATION_LIMIT);
+/** A temporary local copy of one partition's intact rows and text files, which {@link #close} deletes. Any thread may read it. */
+final class StoredPartition implements AutoCloseable {
+    private static final List<IndexComponent<?>> COMPONENTS = List.of(StoredTextComponent.INSTANCE);
+    private static final int DOWNLOAD_THREAD_COUNT = 8;
 
+    private final Checkpoint checkpoint;
+    private final int partition;
+    private final Set<Long> liveCollectionIds;
     private final Path directory;
-    private final PartitionIndex index;
-    private final Map<DamagedSegment, IOException> failuresBySegment = new LinkedHashMap<>();
+    /** Oldest first, as are {@link #openSegments}. */
+    private final List<SegmentInfo> segments;
 
-    public StoredPartition(Path temporaryDirectory) throws IOException {
-        directory = Files.createTempDirectory(temporaryDirectory, "tidemark-recover-");
-        index = new PartitionIndex(directory, directory.resolve("runs"), OPTIONS);
+    private final List<Segment> openSegments = new ArrayList<>();
+    private final Map<String, String> defectsByKey = new ConcurrentHashMap<>();
+
+    private StoredPartition(Checkpoint checkpoint, int partition, List<Collection> collections, Path directory) {
+        this.checkpoint = checkpoint;
+        this.partition = partition;
+        this.directory = directory;
+        liveCollectionIds =
+                checkpoint.getCollectionsList().stream().map(Collection::getId).collect(Collectors.toSet());
+        segments = checkpoint.getManifests(partition).getSegmentsList().stream()
+                .filter(segment -> collections.stream().anyMatch(describeLoss(segment)::mayHaveCollection))
+                .sorted(Comparator.comparingLong(SegmentInfo::getThroughTs))
+                .toList();
     }
 
-    /** Downloads and verifies the segments, and omits the damaged ones. */
-    public void loadManifest(ObjectStore store, PartitionManifest manifest) throws IOException {
-        PartitionManifest.Builder intact = manifest.toBuilder().clearSegments();
-        for (SegmentInfo segment : manifest.getSegmentsList()) {
-            try {
-                for (SegmentFile file : SegmentFiles.listRequiredFiles(segment, OPTIONS.components())) {
-                    String key = SegmentFiles.getFileName(segment, file);
-                    store.getObject(key, directory.resolve(key));
+    /** Downloads and verifies the segments that have one of {@code collections}. */
+    static StoredPartition loadPartition(
+            ObjectStore store,
+            Checkpoint checkpoint,
+            int partition,
+            List<Collection> collections,
+            Path temporaryDirectory)
+            throws IOException, InterruptedException {
+        StoredPartition stored = new StoredPartition(
+                checkpoint, partition, collections, Files.createTempDirectory(temporaryDirectory, "tidemark-recover-"));
+        try {
+            ParallelTasks.runForEach(
+                    stored.segments.stream()
+                            .flatMap(StoredPartition::streamObjects)
+                            .toList(),
+                    DOWNLOAD_THREAD_COUNT,
+                    object -> stored.downloadObject(store, object));
+            stored.openSegments();
+            return stored;
+        } catch (IOException | InterruptedException | RuntimeException failure) {
+            stored.close();
+            throw failure;
+        }
+    }
+
+    /** Returns the keys of the objects that a recovery of {@code point} reads. */
+    static Stream<String> streamNeededKeys(Checkpoint checkpoint, RecoveryPoint point) {
+        return point.tsByPartition().entrySet().stream()
+                .flatMap(entry -> checkpoint.getManifests(entry.getKey()).getSegmentsList().stream()
+                        .filter(segment -> isNeeded(segment, point.collection(), entry.getValue())))
+                .flatMap(StoredPartition::streamObjects)
+                .map(SegmentObject::getKey);
+    }
+
+    private static Stream<SegmentObject> streamObjects(SegmentInfo segment) {
+        return SegmentFiles.listRequiredFiles(segment, COMPONENTS).stream()
+                .map(file -> new SegmentObject(0, segment.getName(), file));
+    }
+
+    private static boolean isNeeded(SegmentInfo segment, Collection collection, long snapshotTs) {
+        return describeLoss(segment).mayHaveCollection(collection)
+                && describeLoss(segment).affectsSnapshot(snapshotTs);
+    }
+
+    /** A segment is needed exactly where its loss would matter. */
+    private static DamagedSegment describeLoss(SegmentInfo segment) {
+        return new DamagedSegment(0, segment, SegmentDamage.getDefaultInstance());
+    }
+
+    private void downloadObject(ObjectStore store, SegmentObject object) throws IOException {
+        Path file = directory.resolve(object.getKey());
+        try (InputStream content = store.openObject(object.getKey())) {
+            Files.copy(content, file);
+            SegmentFiles.verifyFile(file, object.file(), _ -> {});
+        } catch (IOException failure) {
+            // The local disk or the transfer may be at fault, so only a second read of the store counts as damage.
+            try (InputStream content = store.openObject(object.getKey())) {
+                SegmentFiles.verifyContent(file, content, object.file(), _ -> {});
+            } catch (NoSuchFileException _) {
+                defectsByKey.put(object.getKey(), "it is missing");
+                return;
+            } catch (CorruptSegmentException corruption) {
+                defectsByKey.put(object.getKey(), corruption.getReason());
+                return;
+            }
+            throw failure;
+        }
+    }
+
+    private void openSegments() throws IOException {
+        try (VerifiedFiles verifiedFiles = new VerifiedFiles()) {
+            for (SegmentInfo segment : segments.reversed()) {
+                if (!lacksRows(segment)) {
+                    openSegments.addFirst(Segment.mapSegment(
+                            directory,
+                            segment,
+                            isDamaged(segment) ? List.of() : COMPONENTS,
+                            verifiedFiles,
+                            0,
+                            openSegments));
                 }
-                Segment.openSegment(directory, segment, OPTIONS.components()).close();
-                intact.addSegments(segment);
-            } catch (NoSuchFileException | CorruptSegmentException failure) {
-                failuresBySegment.put(
-                        new DamagedSegment(manifest.getPartition(), segment, SegmentDamage.getDefaultInstance()),
-                        failure);
             }
         }
-        index.installManifest(intact.build());
     }
 
-    /** Returns why the snapshot must not be read: without a segment, the versions that it replaced or deleted come back. */
-    public Optional<IOException> findDamage(Collection collection, long snapshotTs) {
-        return failuresBySegment.entrySet().stream()
-                .filter(entry -> entry.getKey().mayHaveCollection(collection)
-                        && entry.getKey().affectsSnapshot(snapshotTs))
-                .map(Map.Entry::getValue)
-                .findFirst();
+    private boolean lacksRows(SegmentInfo segment) {
+        return defectsByKey.containsKey(SegmentObject.formatKey(segment.getName(), SegmentObject.ROWS_EXTENSION));
     }
 
-    /** Passes each live document and versioned delete to {@code consumer}. */
-    public void readOperations(Collection collection, long snapshotTs, Consumer<Operation> consumer)
-            throws IOException {
-        ScanRequest.Builder request = ScanRequest.newBuilder()
-                .setMaxDocumentCount(PAGE_DOCUMENT_COUNT)
-                .setMaxBytes(PAGE_BYTES);
-        long rowNumber = 0;
-        try (PartitionSnapshot snapshot = index.acquireSnapshot(snapshotTs)) {
-            List<StoredDocument> page;
-            do {
-                page = snapshot.scanDocuments(collection.getId(), request.build())
-                        .getDocumentsList();
-                for (StoredDocument stored : page) {
-                    consumer.accept(new Operation(
-                            convertDocument(stored), stored.getIsDeleted(), collection.getName(), ++rowNumber));
-                    request.setAfterId(stored.getId());
-                }
-            } while (!page.isEmpty());
-        }
+    private boolean isDamaged(SegmentInfo segment) {
+        return streamObjects(segment).map(SegmentObject::getKey).anyMatch(defectsByKey::containsKey);
     }
 
-    private static Document convertDocument(StoredDocument stored) throws IOException {
-        Map<String, Object> attributes = new LinkedHashMap<>();
-        for (Attribute attribute : Attributes.parseFrom(stored.getAttributes()).getEntriesList()) {
-            Value value = attribute.getValue();
-            attributes.put(
-                    attribute.getName(),
-                    switch (value.getKindCase()) {
-                        case STRING_VALUE -> value.getStringValue();
-                        case INTEGER_VALUE -> value.getIntegerValue();
-                        case BOOLEAN_VALUE -> value.getBooleanValue();
-                        case STRING_LIST -> value.getStringList().getValuesList();
-                        case KIND_NOT_SET ->
-                            throw new IOException("Stored attribute '" + attribute.getName() + "' has no value");
-                    });
-        }
-        return new Document(
-                stored.getId().toStringUtf8(),
-                stored.getText().toStringUtf8(),
-                attributes,
-                stored.hasVersion() ? stored.getVersion() : null,
-                stored.getVector().isEmpty() ? null : DenseVector.of(ClientVectors.decodeVector(stored.getVector())));
+    int getPartition() {
+        return partition;
+    }
+
+    long getFlushedTs() {
+        return checkpoint.getManifests(partition).getFlushedTs();
+    }
+
+    /** Returns false if merges may have removed rows of the snapshot, because it has expired or the collection was dropped. */
+    boolean hasSnapshot(Collection collection, long snapshotTs) {
+        return liveCollectionIds.contains(collection.getId())
+                && snapshotTs >= Checkpoints.getOldestSnapshotTs(checkpoint, partition);
+    }
+
+    List<SegmentInfo> listDamagedSegments() {
+        return segments.stream().filter(this::isDamaged).toList();
+    }
+
+    Set<String> getDamagedKeys() {
+        return defectsByKey.keySet();
+    }
+
+    /** Describes a damaged object that the snapshot needs. */
+    Optional<String> findDamage(Collection collection, long snapshotTs) {
+        return streamNeededSegments(collection, snapshotTs)
+                .flatMap(StoredPartition::streamObjects)
+                .map(SegmentObject::getKey)
+                .filter(defectsByKey::containsKey)
+                .findFirst()
+                .map(key -> "object " + key + " of partition " + partition + " is damaged: " + defectsByKey.get(key));
+    }
+
+    /** Returns true if the snapshot needs a damaged history segment. */
+    boolean lacksHistory(Collection collection, long snapshotTs) {
+        return streamNeededSegments(collection, snapshotTs)
+                .anyMatch(segment -> describeLoss(segment).isHistory() && isDamaged(segment));
+    }
+
+    private Stream<SegmentInfo> streamNeededSegments(Collection collection, long snapshotTs) {
+        return segments.stream().filter(segment -> isNeeded(segment, collection, snapshotTs));
+    }
+
+    /** The result is valid until {@link #close}. */
+    PartitionRows getRows(Collection collection, long snapshotTs) {
+        List<Segment> newestFirst = openSegments.reversed().stream()
+                .filter(segment -> isNeeded(segment.getInfo(), collection, snapshotTs))
+                .toList();
+        return new PartitionRows(
+                collection,
+                snapshotTs,
+                newestFirst,
+                newestFirst.stream()
+                        .filter(segment -> isDamaged(segment.getInfo()))
+                        .collect(Collectors.toSet()),
+                streamNeededSegments(collection, snapshotTs)
+                        .filter(this::lacksRows)
+                        .toList());
     }
 
     @Override
     public void close() throws IOException {
-        index.close();
+        openSegments.forEach(Segment::close);
         MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 }

@@ -1,6 +1,6 @@
 /**
- * Reads the documents in the object store of a cluster whose controllers are lost. It never changes the store. See
- * {@code journal/controller-loss.md}.
+ * Restores collections from a backup, a copy of a store or a running cluster's store, none of which it changes. Each collection is
+ * written under a hidden name, and is published only when it is complete. See {@code journal/backup-and-recover.md}.
  */
 @NullMarked
 package io.tidemark.cli.recovery;

@@ -1,0 +1,79 @@
+package io.tidemark.cli.recovery;
+
+import io.tidemark.cli.importer.BatchWriter;
+import io.tidemark.cli.importer.CollectionImport;
+import io.tidemark.cli.importer.Operation;
+import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.Document;
+import io.tidemark.client.HiddenCollection;
+import io.tidemark.client.TidemarkClient;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Fills a hidden collection with one operation for each id. {@link #close} drops the collection unless it is published. */
+final class CollectionBuilder implements Closeable {
+    private final TidemarkClient client;
+    private final String name;
+    private final HiddenCollection hidden;
+    private final BatchWriter writer;
+    private final CollectionImport target;
+    private final List<String> errors = new ArrayList<>();
+    private long rowCount;
+    private long documentCount;
+
+    CollectionBuilder(
+            TidemarkClient client,
+            String name,
+            CollectionSettings settings,
+            String origin,
+            Function<String, BatchWriter> writerFactory) {
+        this.client = client;
+        this.name = name;
+        hidden = client.createHiddenCollection(name, settings, origin);
+        writer = writerFactory.apply(hidden.getName());
+        target = new CollectionImport(
+                client, new CollectionImport.Options(hidden.getName(), settings, false, null), writer, errors::add);
+    }
+
+    void addDocument(Document document) {
+        documentCount++;
+        target.addOperation(new Operation(document, false, name, ++rowCount));
+    }
+
+    void addDelete(String id, long version) {
+        target.addOperation(new Operation(new Document(id, "").withVersion(version), true, name, ++rowCount));
+    }
+
+    long getRowCount() {
+        return rowCount;
+    }
+
+    void flushRows() {
+        writer.flushBatches();
+    }
+
+    /** Waits until both lanes serve all flushed rows, and throws unless the collection has every document. */
+    void verifyRows() throws IOException {
+        if (!target.finishImport()) {
+            throw new IOException(String.join("; ", errors));
+        }
+        long storedCount = client.getCollection(hidden.getName()).documentCount();
+        if (storedCount != documentCount) {
+            throw new IOException("The copy of '" + name + "' has " + storedCount + " documents, but " + documentCount
+                    + " were written");
+        }
+    }
+
+    void publishCollection(boolean replaces) {
+        var _ = replaces ? hidden.publishOrReplace() : hidden.publish();
+    }
+
+    @Override
+    public void close() {
+        target.close();
+        hidden.close();
+    }
+}

@@ -1,0 +1,202 @@
+package io.tidemark.cli.recovery;
+
+import com.google.common.collect.Maps;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.client.ChangesResponse;
+import io.tidemark.client.Document;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkClientException;
+import io.tidemark.index.segment.RowSource;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restores one collection: optionally {@link #readUnflushedChanges}, then {@link #copyPartition} for each of its partitions, then
+ * {@link #publishCollection}. If it is closed before that, nothing remains. One thread uses it at a time.
+ */
+final class CollectionRecovery implements Closeable {
+    private static final int CHANGE_PAGE_SIZE = 1000;
+
+    private final TidemarkClient client;
+    private final RecoveryOptions options;
+    private final Collection collection;
+    private final Supplier<CollectionBuilder> builderFactory;
+    private final SalvageReport report;
+    private RecoveryPoint point;
+    private @Nullable UnflushedChanges unflushedChanges;
+    private @Nullable CollectionBuilder builder;
+    private int copiedPartitionCount;
+
+    CollectionRecovery(
+            TidemarkClient client,
+            RecoveryOptions options,
+            RecoveryPoint point,
+            Supplier<CollectionBuilder> builderFactory,
+            SalvageReport report) {
+        this.client = client;
+        this.options = options;
+        this.point = point;
+        this.collection = point.collection();
+        this.builderFactory = builderFactory;
+        this.report = report;
+    }
+
+    RecoveryPoint getPoint() {
+        return point;
+    }
+
+    /** Moves the point to the present, if the target cluster, which wrote the checkpoint, still has the collection. */
+    void readUnflushedChanges(RecoveryPoint flushed, int clusterPartitionCount) {
+        UnflushedChanges changes = new UnflushedChanges(collection, clusterPartitionCount);
+        try {
+            long throughTs = readChanges(
+                    Math.max(flushed.getCompleteThroughTs(), collection.getCreatedTs()), changes::addRequest);
+            point = new RecoveryPoint(
+                    collection, Maps.toMap(flushed.tsByPartition().keySet(), _ -> throughTs));
+            unflushedChanges = changes;
+        } catch (TidemarkClientException failure) {
+            if (failure.getCode().equals("snapshot_expired")) {
+                report.addFinding("Not read: the unflushed writes, because the change feed answers: "
+                        + failure.getError().message());
+            } else if (!failure.getCode().equals("collection_not_found")) {
+                throw failure;
+            }
+        }
+    }
+
+    /** Reads all writes that are acknowledged by now, and returns the end of their range. */
+    private long readChanges(long afterTs, Consumer<ChangesResponse.Change> consumer) {
+        long latestTs = client.getStatusJson().path("latest_ts").asLong();
+        long throughTs = afterTs;
+        do {
+            ChangesResponse page = client.getChanges(collection.getName(), throughTs, CHANGE_PAGE_SIZE);
+            page.changes().forEach(consumer);
+            throughTs = page.throughTs();
+        } while (throughTs < latestTs);
+        return throughTs;
+    }
+
+    /** Throws unless the point is a state that the options accept. */
+    void checkPoint() {
+        if (point.getCompleteThroughTs() < collection.getPublishedTs()) {
+            throw new UnrecoverableCollectionException("it was published at " + collection.getPublishedTs()
+                    + ", but the checkpoint has its writes only through " + point.getCompleteThroughTs());
+        }
+        if (!point.isSnapshot() && !options.isLatest && !options.salvages) {
+            throw new UnrecoverableCollectionException(
+                    "its partitions have no snapshot in common. --latest restores every write through commit_ts "
+                            + point.getCompleteThroughTs() + ", and parts of later requests");
+        }
+    }
+
+    /** Returns true if this was the collection's last partition. */
+    boolean copyPartition(StoredPartition stored) throws IOException {
+        long snapshotTs = selectSnapshotTs(stored);
+        if (!stored.hasSnapshot(collection, snapshotTs)) {
+            throw new UnrecoverableCollectionException("a running cluster has removed its snapshot " + snapshotTs
+                    + " from --object-store meanwhile; run `tidemark backup`, and recover from that");
+        }
+        if (!options.salvages) {
+            stored.findDamage(collection, snapshotTs).ifPresent(damage -> {
+                throw new UnrecoverableCollectionException(damage + ". --salvage restores what remains");
+            });
+        }
+        CollectionBuilder target = Objects.requireNonNullElseGet(builder, builderFactory);
+        builder = target;
+        PartitionRows rows = stored.getRows(collection, snapshotTs);
+        rows.getSegmentsWithoutRows().forEach(segment -> report.addLostRange(stored.getPartition(), segment));
+        if (unflushedChanges == null) {
+            rows.readRows(row -> copyRow(row, target));
+        } else {
+            unflushedChanges.readRows(stored.getPartition(), snapshotTs, rows, row -> copyRow(row, target));
+        }
+        target.flushRows();
+        return ++copiedPartitionCount == point.tsByPartition().size();
+    }
+
+    private long selectSnapshotTs(StoredPartition stored) {
+        long pointTs = Objects.requireNonNull(point.tsByPartition().get(stored.getPartition()));
+        if (unflushedChanges != null) {
+            if (stored.getFlushedTs() > pointTs) {
+                checkNoLaterWrites();
+            }
+            return stored.getFlushedTs();
+        }
+        if (options.salvages && stored.lacksHistory(collection, pointTs)) {
+            // The snapshot of the last flush needs no history segment.
+            point = point.withTs(stored.getPartition(), stored.getFlushedTs());
+            return stored.getFlushedTs();
+        }
+        return pointTs;
+    }
+
+    private void checkNoLaterWrites() {
+        var _ = readChanges(point.getLostAfterTs(), change -> {
+            throw new UnrecoverableCollectionException(
+                    "it has accepted a write during the salvage, at commit_ts " + change.commitTs()
+                            + ", so it is not closed. If it needs a salvage, stop its writers and repeat the command");
+        });
+    }
+
+    private void copyRow(RecoveredRow row, CollectionBuilder target) throws IOException {
+        Document document = row.document() == null
+                ? null
+                : row.document().withVersion(row.version() == RowSource.NO_VERSION ? null : row.version());
+        long deleteVersion = row.version();
+        if (document != null && row.isExact()) {
+            target.addDocument(document);
+            return;
+        }
+        // An omitted document keeps its version less 1: it can be sent again, but a stale upsert stays void.
+        if (document != null) {
+            report.addUncertainDocument(document);
+            deleteVersion--;
+        } else if (row.state() == RecoveredRow.State.TEXT_LOST) {
+            report.addLostId(row.id());
+            deleteVersion--;
+        }
+        if (deleteVersion >= 0) {
+            target.addDelete(row.id(), deleteVersion);
+        }
+    }
+
+    /** Returns the lines that describe the result. */
+    List<String> publishCollection() throws IOException {
+        CollectionBuilder target = Objects.requireNonNull(builder);
+        target.verifyRows();
+        if (unflushedChanges != null && options.getTargetName(collection).equals(collection.getName())) {
+            checkNoLaterWrites();
+        }
+        List<String> lines = new ArrayList<>(report.finishReport());
+        target.publishCollection(options.replaces);
+        lines.addFirst(String.format(
+                Locale.ROOT,
+                "Recovered %,d rows of '%s'%s: every write through commit_ts %s, %s%s",
+                target.getRowCount(),
+                collection.getName(),
+                options.newName == null ? "" : " as '" + options.newName + "'",
+                formatTs(point.getCompleteThroughTs()),
+                point.isSnapshot() ? "and none after it" : "and parts of those through " + point.getLostAfterTs(),
+                lines.isEmpty() ? "" : "; EXCEPT:"));
+        return lines;
+    }
+
+    static String formatTs(long ts) {
+        return ts + " (" + Instant.EPOCH.plus(ts, ChronoUnit.MICROS) + ")";
+    }
+
+    @Override
+    public void close() throws IOException {
+        IOUtils.close(builder, report);
+    }
+}

@@ -1,0 +1,100 @@
+package io.tidemark.cli.recovery;
+
+import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.cli.recovery.RecoveredRow.State;
+import io.tidemark.client.Document;
+import io.tidemark.index.segment.DocumentKey;
+import io.tidemark.index.segment.RowSource;
+import io.tidemark.index.segment.Segment;
+import io.tidemark.index.stored.StoredText;
+import io.tidemark.index.stored.StoredTextComponent;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import org.apache.lucene.util.IOConsumer;
+
+/** One collection in one partition at one snapshot, as far as the intact files show it. */
+final class PartitionRows {
+    private final Collection collection;
+    private final long snapshotTs;
+    private final List<Segment> newestFirst;
+    private final Set<Segment> segmentsWithoutText;
+    private final List<SegmentInfo> segmentsWithoutRows;
+    /** No operation after this timestamp is lost. */
+    private final long lostThroughTs;
+    /** The suffix of the history that has no gap, newest first. */
+    private final List<Segment> segmentsAfterLoss;
+
+    PartitionRows(
+            Collection collection,
+            long snapshotTs,
+            List<Segment> newestFirst,
+            Set<Segment> segmentsWithoutText,
+            List<SegmentInfo> segmentsWithoutRows) {
+        this.collection = collection;
+        this.snapshotTs = snapshotTs;
+        this.newestFirst = newestFirst;
+        this.segmentsWithoutText = segmentsWithoutText;
+        this.segmentsWithoutRows = segmentsWithoutRows;
+        lostThroughTs = segmentsWithoutRows.stream()
+                .mapToLong(SegmentInfo::getThroughTs)
+                .max()
+                .orElse(0);
+        segmentsAfterLoss = newestFirst.stream()
+                .filter(segment -> segment.getAfterTs() >= lostThroughTs)
+                .toList();
+    }
+
+    List<SegmentInfo> getSegmentsWithoutRows() {
+        return segmentsWithoutRows;
+    }
+
+    /** Returns the state of an id that {@link #readRows} does not pass on. */
+    RecoveredRow createAbsentRow(String id) {
+        return new RecoveredRow(id, null, State.CURRENT, RowSource.NO_VERSION, segmentsWithoutRows.isEmpty());
+    }
+
+    /** Passes on each id of the intact segments once. */
+    void readRows(IOConsumer<RecoveredRow> consumer) throws IOException {
+        DocumentKey start = new DocumentKey(collection.getId(), ByteString.EMPTY);
+        Iterator<DocumentKey> keys = Iterators.mergeSorted(
+                newestFirst.stream()
+                        .map(segment -> segment.iterateKeysAfter(start))
+                        .toList(),
+                Comparator.naturalOrder());
+        DocumentKey previous = start;
+        while (keys.hasNext()) {
+            DocumentKey key = keys.next();
+            if (!key.equals(previous)) {
+                consumer.accept(readRow(key));
+            }
+            previous = key;
+        }
+    }
+
+    private RecoveredRow readRow(DocumentKey key) throws IOException {
+        String id = key.getId().toStringUtf8();
+        long version = RowSource.findVersion(newestFirst, key, snapshotTs);
+        boolean isVersionCurrent = segmentsWithoutRows.isEmpty()
+                || RowSource.findVersion(segmentsAfterLoss, key, snapshotTs) != RowSource.NO_VERSION;
+        for (Segment segment : newestFirst) {
+            int row = segment.mayHaveVisibleRows(snapshotTs) ? segment.findVisibleRow(key, snapshotTs) : -1;
+            if (row >= 0 && segmentsWithoutText.contains(segment)) {
+                return new RecoveredRow(id, null, State.TEXT_LOST, version, isVersionCurrent);
+            }
+            if (row >= 0) {
+                StoredText stored = segment.getIndex(StoredTextComponent.INSTANCE);
+                Document document = StoredFormats.convertDocument(
+                        id, stored.getText(row), segment.getAttributes(row), stored.getVector(row));
+                State state = segment.getRows().getCommitTs(row) > lostThroughTs ? State.CURRENT : State.UNCERTAIN;
+                return new RecoveredRow(id, document, state, version, isVersionCurrent);
+            }
+        }
+        return new RecoveredRow(id, null, State.CURRENT, version, isVersionCurrent);
+    }
+}

@@ -1,0 +1,199 @@
+package io.tidemark.cli.recovery;
+
+import io.tidemark.api.cluster.AcceptedLosses;
+import io.tidemark.api.proto.Checkpoint;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.cli.backup.ParallelTasks;
+import io.tidemark.cli.exporter.ExportLine;
+import io.tidemark.cli.importer.BatchWriter;
+import io.tidemark.cli.importer.CollectionImport;
+import io.tidemark.client.CollectionInfo;
+import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.storage.ObjectStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IOUtils;
+import tools.jackson.databind.JsonNode;
+
+/** One run of {@code recover}. It reads each partition once for all collections, and publishes a collection after its last one. */
+public final class Recovery implements Closeable {
+    /** A small collection's time is a few round trips, so many are copied at once. */
+    private static final int COLLECTION_THREAD_COUNT = 32;
+
+    private final TidemarkClient client;
+    private final RecoveryOptions options;
+    private final RecoverySource source;
+    private final Function<String, BatchWriter> writerFactory;
+    private final Consumer<String> results;
+    private final Consumer<String> messages;
+    private final Set<CollectionRecovery> unfinished = ConcurrentHashMap.newKeySet();
+    private volatile boolean hasPublished;
+    private volatile boolean hasFailed;
+
+    public Recovery(
+            ObjectStore store,
+            TidemarkClient client,
+            RecoveryOptions options,
+            Function<String, BatchWriter> writerFactory,
+            Consumer<String> results,
+            Consumer<String> messages)
+            throws IOException {
+        this.client = client;
+        this.options = options;
+        this.writerFactory = writerFactory;
+        this.results = results;
+        this.messages = messages;
+        source = new RecoverySource(store, options, messages);
+    }
+
+    /**
+     * Returns false if the source could not supply some collection.
+     *
+     * @param status the target cluster's {@code /v1/status}
+     */
+    public boolean recoverCollections(JsonNode status) throws IOException, InterruptedException {
+        Checkpoint checkpoint = source.getCheckpoint();
+        List<RecoveryPoint> points = source.listPoints(checkpoint);
+        messages.accept("Reading " + points.size() + " collections from " + source.getCheckpointKey());
+        for (RecoveryPoint point : options.replaces ? points : selectAbsentCollections(points)) {
+            unfinished.add(createRecovery(point, status.path("partition_count").asInt()));
+        }
+        boolean isOwnStore = checkpoint.getSnapshotTs() == 0
+                && checkpoint.getClusterId().equals(status.path("cluster_id").asString());
+        runStep(List.copyOf(unfinished), recovery -> {
+            if (options.salvages && isOwnStore && options.snapshotTs == null) {
+                recovery.readUnflushedChanges(
+                        RecoveryPoint.findLatest(checkpoint, recovery.getPoint().collection()),
+                        checkpoint.getManifestsCount());
+            }
+            recovery.checkPoint();
+        });
+        for (int partition = 0; partition < checkpoint.getManifestsCount(); partition++) {
+            copyPartition(partition);
+        }
+        if (hasPublished) {
+            results.accept(
+                    "Documents that were deleted or purged after the printed commit_ts are back; send the later writes again");
+        }
+        if (hasFailed) {
+            source.findAlternativeKey()
+                    .ifPresent(key -> messages.accept(
+                            "Another checkpoint has all objects of these collections. To restore its snapshot instead, pass --catalog "
+                                    + key));
+        }
+        return !hasFailed;
+    }
+
+    /** Skips what an interrupted run has published, and throws if any other collection exists or nothing remains. */
+    private List<RecoveryPoint> selectAbsentCollections(List<RecoveryPoint> points)
+            throws IOException, InterruptedException {
+        Set<String> recoveredNames = new ConcurrentSkipListSet<>();
+        ParallelTasks.runForEach(points, COLLECTION_THREAD_COUNT, point -> {
+            String name = options.getTargetName(point.collection());
+            CollectionInfo existing = CollectionImport.findCollection(client, name);
+            if (existing != null && !formatOrigin(point).equals(existing.origin())) {
+                throw createExistsFailure(name, "");
+            } else if (existing != null) {
+                recoveredNames.add(name);
+            }
+        });
+        if (!points.isEmpty() && recoveredNames.size() == points.size()) {
+            throw createExistsFailure(
+                    recoveredNames.iterator().next(), ": an earlier run of this recovery has finished");
+        }
+        recoveredNames.forEach(name ->
+                results.accept("Skipped '" + name + "', which an earlier run has recovered from this snapshot"));
+        return points.stream()
+                .filter(point -> !recoveredNames.contains(options.getTargetName(point.collection())))
+                .toList();
+    }
+
+    private static IOException createExistsFailure(String name, String cause) {
+        return new IOException("Collection '" + name + "' exists in the target cluster" + cause
+                + ". Pass --replace to discard its documents, or --collection and --as to restore beside it");
+    }
+
+    /** Identifies the source collection and its snapshot. */
+    private static String formatOrigin(RecoveryPoint point) {
+        return "recover:" + point.collection().getName() + ":"
+                + point.collection().getCreatedTs() + ":" + point.getCompleteThroughTs();
+    }
+
+    private CollectionRecovery createRecovery(RecoveryPoint point, int targetPartitionCount) {
+        Collection collection = point.collection();
+        String name = options.getTargetName(collection);
+        CollectionSettings settings = StoredFormats.convertSettings(collection, targetPartitionCount);
+        SalvageReport report = new SalvageReport(
+                options.reportDirectory,
+                new ExportLine.Header(
+                        ExportLine.FORMAT_VERSION, collection.getName(), point.getCompleteThroughTs(), settings));
+        point.tsByPartition().keySet().stream()
+                .filter(partition -> AcceptedLosses.findLatestLoss(
+                                source.getCheckpoint().getManifests(partition), collection)
+                        .isPresent())
+                .sorted()
+                .forEach(partition -> report.addFinding(
+                        "Lost: what accept-loss of an earlier release removed from partition " + partition));
+        return new CollectionRecovery(
+                client,
+                options,
+                point,
+                () -> new CollectionBuilder(client, name, settings, formatOrigin(point), writerFactory),
+                report);
+    }
+
+    private void copyPartition(int partition) throws IOException, InterruptedException {
+        List<CollectionRecovery> recoveries = unfinished.stream()
+                .filter(recovery -> recovery.getPoint().tsByPartition().containsKey(partition))
+                .toList();
+        if (recoveries.isEmpty()) {
+            return;
+        }
+        messages.accept("Copying partition " + partition);
+        List<Collection> collections = recoveries.stream()
+                .map(recovery -> recovery.getPoint().collection())
+                .toList();
+        try (StoredPartition stored = source.loadPartition(partition, collections)) {
+            runStep(recoveries, recovery -> {
+                if (recovery.copyPartition(stored)) {
+                    results.accept(String.join(System.lineSeparator() + "  ", recovery.publishCollection()));
+                    hasPublished = true;
+                    finishRecovery(recovery);
+                }
+            });
+        }
+    }
+
+    private void runStep(List<CollectionRecovery> recoveries, IOConsumer<CollectionRecovery> step)
+            throws IOException, InterruptedException {
+        ParallelTasks.runForEach(recoveries, COLLECTION_THREAD_COUNT, recovery -> {
+            try {
+                step.accept(recovery);
+            } catch (UnrecoverableCollectionException failure) {
+                messages.accept("error: '" + recovery.getPoint().collection().getName() + "' was not recovered: "
+                        + failure.getMessage());
+                hasFailed = true;
+                finishRecovery(recovery);
+            }
+        });
+    }
+
+    private void finishRecovery(CollectionRecovery recovery) throws IOException {
+        unfinished.remove(recovery);
+        recovery.close();
+    }
+
+    /** Drops the hidden collections of a failed run. After a kill, their leases end instead. */
+    @Override
+    public void close() throws IOException {
+        IOUtils.close(unfinished);
+    }
+}

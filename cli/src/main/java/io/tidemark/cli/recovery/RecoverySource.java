@@ -1,0 +1,185 @@
+package io.tidemark.cli.recovery;
+
+import io.tidemark.api.CollectionNames;
+import io.tidemark.api.proto.Checkpoint;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.cli.backup.StoredCheckpoint;
+import io.tidemark.indexer.checkpoint.Checkpoints;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** Chooses the checkpoint, the collections and the timestamps that the options ask for. */
+final class RecoverySource {
+    private static final int MAX_PRINTED_KEY_COUNT = 20;
+
+    private final ObjectStore store;
+    private final RecoveryOptions options;
+    private final String initialNewestKey;
+    private final Set<String> damagedKeys = new TreeSet<>();
+    private StoredCheckpoint checkpoint;
+
+    RecoverySource(ObjectStore store, RecoveryOptions options, Consumer<String> messages) throws IOException {
+        this.store = store;
+        this.options = options;
+        List<String> keys = Checkpoints.listKeys(store);
+        if (keys.isEmpty()) {
+            throw new IOException(
+                    "--object-store has no checkpoint; pass the location of a finished backup, or one that a"
+                            + " cluster's indexers used. Release 0.3.0 wrote none");
+        }
+        initialNewestKey = keys.getLast();
+        checkpoint = selectCheckpoint(keys, messages);
+        Set<String> missingNames = listMissingNames(checkpoint.content());
+        if (!missingNames.isEmpty()) {
+            throw new IOException(checkpoint.key() + " has no collection named " + missingNames
+                    + findAlternativeKey()
+                            .map(key -> ". Another checkpoint has; to restore from it, pass --catalog " + key)
+                            .orElse(""));
+        }
+    }
+
+    private StoredCheckpoint selectCheckpoint(List<String> keys, Consumer<String> messages) throws IOException {
+        String key = options.checkpointKey;
+        String newestKeys = "; the newest checkpoints are "
+                + keys.reversed().stream().limit(MAX_PRINTED_KEY_COUNT).toList();
+        if (key != null) {
+            StoredCheckpoint named = (keys.contains(key)
+                            ? StoredCheckpoint.readCheckpoint(store, key)
+                            : Optional.<StoredCheckpoint>empty())
+                    .orElseThrow(() -> new IOException("--catalog " + key + " is missing or damaged" + newestKeys));
+            if (!hasRequestedSnapshot(named.content())) {
+                throw new IOException("--catalog " + key + " does not have --snapshot-ts " + options.snapshotTs);
+            }
+            return named;
+        }
+        if (options.snapshotTs != null) {
+            return StoredCheckpoint.findNewest(
+                            store, content -> listMissingNames(content).isEmpty() && hasRequestedSnapshot(content))
+                    .orElseThrow(() ->
+                            new IOException("No checkpoint has the collections at --snapshot-ts " + options.snapshotTs
+                                    + ". Each has about snapshot_retention of history before the timestamp in its key"
+                                    + newestKeys));
+        }
+        StoredCheckpoint newest = StoredCheckpoint.findNewest(store, _ -> true)
+                .orElseThrow(() -> new IOException("Every checkpoint of --object-store is damaged"));
+        keys.stream()
+                .filter(other -> other.compareTo(newest.key()) > 0)
+                .forEach(
+                        other -> messages.accept("warning: " + other + " is damaged; using the older " + newest.key()));
+        return newest;
+    }
+
+    private boolean hasRequestedSnapshot(Checkpoint content) {
+        Long snapshotTs = options.snapshotTs;
+        List<RecoveryPoint> points = listPoints(content);
+        return snapshotTs == null
+                || (!points.isEmpty()
+                        && points.stream()
+                                .allMatch(point -> point.isSnapshot() && point.getCompleteThroughTs() == snapshotTs));
+    }
+
+    private Set<String> listMissingNames(Checkpoint content) {
+        Set<String> names = new TreeSet<>(options.collectionNames);
+        listPoints(content).forEach(point -> names.remove(point.collection().getName()));
+        return names;
+    }
+
+    Checkpoint getCheckpoint() {
+        return checkpoint.content();
+    }
+
+    String getCheckpointKey() {
+        return checkpoint.key();
+    }
+
+    /** Returns one point for each selected collection. */
+    List<RecoveryPoint> listPoints(Checkpoint content) {
+        long snapshotTs =
+                options.snapshotTs != null ? options.snapshotTs : options.isLatest ? 0 : content.getSnapshotTs();
+        return content.getCollectionsList().stream()
+                .filter(collection -> !CollectionNames.isHidden(collection.getName()))
+                // A published collection may have had a predecessor at the snapshot, so it is refused and not omitted.
+                .filter(collection ->
+                        snapshotTs == 0 || collection.getCreatedTs() <= snapshotTs || collection.getPublishedTs() != 0)
+                .filter(collection ->
+                        options.collectionNames.isEmpty() || options.collectionNames.contains(collection.getName()))
+                .map(collection -> findPoint(content, collection))
+                .toList();
+    }
+
+    private RecoveryPoint findPoint(Checkpoint content, Collection collection) {
+        if (options.snapshotTs != null) {
+            return RecoveryPoint.findClosest(
+                    content, collection, Math.max(options.snapshotTs, collection.getPublishedTs()));
+        }
+        return options.isLatest
+                ? RecoveryPoint.findLatest(content, collection)
+                : RecoveryPoint.findSnapshot(content, collection);
+    }
+
+    /** Returns another checkpoint that has the selected collections and their objects. It has other writes, so the operator chooses. */
+    Optional<String> findAlternativeKey() throws IOException {
+        Set<String> storedKeys = Set.copyOf(store.listKeys(""));
+        return StoredCheckpoint.findNewest(store, content -> {
+                    List<RecoveryPoint> points = listPoints(content);
+                    List<String> neededKeys = points.stream()
+                            .flatMap(point -> StoredPartition.streamNeededKeys(content, point))
+                            .toList();
+                    return !content.equals(checkpoint.content())
+                            && listMissingNames(content).isEmpty()
+                            && hasRequestedSnapshot(content)
+                            && points.stream()
+                                    .allMatch(point -> point.getCompleteThroughTs()
+                                            >= point.collection().getPublishedTs())
+                            && !neededKeys.isEmpty()
+                            && storedKeys.containsAll(neededKeys)
+                            && Collections.disjoint(damagedKeys, neededKeys);
+                })
+                .map(StoredCheckpoint::key);
+    }
+
+    /**
+     * Downloads what {@code collections} need of the partition. If a running cluster has replaced a missing segment meanwhile, this
+     * advances to its newest checkpoint, so that the segment does not count as lost.
+     */
+    StoredPartition loadPartition(int partition, List<Collection> collections)
+            throws IOException, InterruptedException {
+        while (true) {
+            StoredPartition stored = StoredPartition.loadPartition(
+                    store, getCheckpoint(), partition, collections, options.temporaryDirectory);
+            boolean isCurrent = false;
+            try {
+                isCurrent = !tryAdvanceCheckpoint(partition, stored.listDamagedSegments());
+                if (isCurrent) {
+                    damagedKeys.addAll(stored.getDamagedKeys());
+                    return stored;
+                }
+            } finally {
+                if (!isCurrent) {
+                    stored.close();
+                }
+            }
+        }
+    }
+
+    private boolean tryAdvanceCheckpoint(int partition, List<SegmentInfo> damagedSegments) throws IOException {
+        if (damagedSegments.isEmpty()) {
+            return false;
+        }
+        Optional<StoredCheckpoint> newer = StoredCheckpoint.findNewest(store, _ -> true)
+                .filter(newest -> newest.key().compareTo(initialNewestKey) > 0
+                        && !newest.content()
+                                .getManifests(partition)
+                                .getSegmentsList()
+                                .containsAll(damagedSegments));
+        checkpoint = newer.orElse(checkpoint);
+        return newer.isPresent();
+    }
+}

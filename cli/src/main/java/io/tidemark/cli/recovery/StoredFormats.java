@@ -1,0 +1,56 @@
+package io.tidemark.cli.recovery;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.Attribute;
+import io.tidemark.api.proto.Attributes;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.Value;
+import io.tidemark.broker.catalog.ClientVectors;
+import io.tidemark.client.Analyzer;
+import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.DenseVector;
+import io.tidemark.client.Document;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Converts stored collections and rows to the client's types. A new setting or part of a document must be added here. */
+final class StoredFormats {
+    private StoredFormats() {}
+
+    static CollectionSettings convertSettings(Collection collection, int clusterPartitionCount) {
+        int dimensionCount = collection.getVectorDimensionCount();
+        return CollectionSettings.DEFAULT
+                .withPartitions(Math.min(collection.getPartitionCount(), clusterPartitionCount))
+                .withAnalyzer(Analyzer.valueOf(collection.getAnalyzer().name()))
+                .withVectorDimensions(dimensionCount == 0 ? null : dimensionCount);
+    }
+
+    static Document convertDocument(String id, ByteString text, ByteString attributes, ByteString vector)
+            throws IOException {
+        return new Document(
+                id,
+                text.toStringUtf8(),
+                convertAttributes(attributes),
+                null,
+                vector.isEmpty() ? null : DenseVector.of(ClientVectors.decodeVector(vector)));
+    }
+
+    private static Map<String, Object> convertAttributes(ByteString stored) throws IOException {
+        Map<String, Object> attributes = new LinkedHashMap<>();
+        for (Attribute attribute : Attributes.parseFrom(stored).getEntriesList()) {
+            Value value = attribute.getValue();
+            attributes.put(
+                    attribute.getName(),
+                    switch (value.getKindCase()) {
+                        case STRING_VALUE -> value.getStringValue();
+                        case INTEGER_VALUE -> value.getIntegerValue();
+                        case BOOLEAN_VALUE -> value.getBooleanValue();
+                        case STRING_LIST -> value.getStringList().getValuesList();
+                        case KIND_NOT_SET ->
+                            throw new IOException("Stored attribute '" + attribute.getName() + "' has no value");
+                    });
+        }
+        return attributes;
+    }
+}

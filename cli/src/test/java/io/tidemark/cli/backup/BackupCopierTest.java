@@ -1,0 +1,323 @@
+package io.tidemark.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.cluster.ClusterId;
+import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.proto.Checkpoint;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.cli.backup.BackupCopier.Verification;
+import io.tidemark.indexer.checkpoint.Checkpoints;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupCopierTest {
+    private static final ClusterId CLUSTER_ID = new ClusterId("0123456789abcdef");
+    private static final int OBJECT_BYTES = 100;
+    private static final Duration UNLIMITED = Duration.ofDays(1);
+
+    @TempDir
+    Path directory;
+
+    private Path sourceDirectory;
+    private Path targetDirectory;
+    private ObjectStore source;
+    private ObjectStore target;
+    private Verification verification = Verification.ALL;
+    private long latestTs;
+
+    private interface CallListener {
+        void interceptCall(String methodName) throws Exception;
+    }
+
+    @BeforeEach
+    void createStores() throws IOException {
+        sourceDirectory = Files.createTempDirectory(directory, "source");
+        targetDirectory = Files.createTempDirectory(directory, "target");
+        source = ObjectStore.open(sourceDirectory.toString());
+        target = ObjectStore.open(targetDirectory.toString());
+    }
+
+    @Test
+    void copiesOnlyWhatTheBackupLacksAndLinksNothing() throws Exception {
+        replaceSegments(1, 2);
+        assertThat(runBackup(target, UNLIMITED).copiedObjectCount()).isEqualTo(2);
+        replaceSegments(1, 3);
+        assertThat(runBackup(target, UNLIMITED).copiedObjectCount()).isOne();
+
+        assertThat(verifyBackups()).isEqualTo(2);
+        assertThat(Files.getAttribute(targetDirectory.resolve(formatKey(1)), "unix:nlink"))
+                .isEqualTo(1);
+    }
+
+    @Test
+    void continuesWithANewerCheckpointIfAnErasureDeletesListedObjects() throws Exception {
+        replaceSegments(1, 2, 3);
+        AtomicInteger copyCount = new AtomicInteger();
+
+        BackupCopier.Result result = runBackup(
+                interceptCalls(target, name -> {
+                    if (name.equals("copyObject") && copyCount.incrementAndGet() == 2) {
+                        replaceSegments(1, 4, 3);
+                    }
+                }),
+                Duration.ZERO);
+
+        assertThat(verifyBackups()).isOne();
+        assertThat(result.checkpoint().content().getSnapshotTs()).isEqualTo(latestTs);
+        assertThat(result.copiedObjectCount()).isEqualTo(3);
+    }
+
+    @Test
+    void addsNoBackupIfTheStoreIsDamaged() throws Exception {
+        replaceSegments(1, 2);
+        Files.write(sourceDirectory.resolve(formatKey(2)), new byte[OBJECT_BYTES]);
+        assertThatThrownBy(() -> runBackup(target, UNLIMITED))
+                .hasMessageContainingAll(formatKey(2), "damaged in --object-store", "checksum");
+        Files.delete(sourceDirectory.resolve(formatKey(2)));
+        assertThatThrownBy(() -> runBackup(target, UNLIMITED)).hasMessageContainingAll(formatKey(2), "it is missing");
+        assertThat(verifyBackups()).isZero();
+
+        // The first run has left a damaged copy of the right size.
+        verification = Verification.NEW;
+        replaceSegments(1, 2);
+        runBackup(target, UNLIMITED);
+        assertThat(verifyBackups()).isOne();
+    }
+
+    @Test
+    void addsNoBackupIfACopyIsDamaged() throws Exception {
+        replaceSegments(1);
+        ObjectStore damaging = interceptCalls(target, name -> {
+            if (name.equals("verifyObject")) {
+                Files.write(targetDirectory.resolve(formatKey(1)), new byte[OBJECT_BYTES]);
+            }
+        });
+
+        assertThatThrownBy(() -> runBackup(damaging, UNLIMITED)).hasMessageContaining("in --to is damaged");
+        assertThat(verifyBackups()).isZero();
+    }
+
+    @Test
+    void replacesDamagedObjectsOfAnEarlierBackup() throws Exception {
+        replaceSegments(1, 2, 3);
+        runBackup(target, UNLIMITED);
+        Files.write(targetDirectory.resolve(formatKey(1)), new byte[OBJECT_BYTES]);
+        Files.delete(targetDirectory.resolve(formatKey(2)));
+
+        verification = Verification.NEW;
+        assertThat(runBackup(target, UNLIMITED).copiedObjectCount())
+                .as("the missing object")
+                .isOne();
+        verification = Verification.ALL;
+        assertThat(runBackup(target, UNLIMITED).copiedObjectCount())
+                .as("the changed object")
+                .isOne();
+        assertThat(verifyBackups()).isOne();
+    }
+
+    @Test
+    void deletesExpiredBackupsAndOnlyTheirOwnObjects() throws Exception {
+        Files.writeString(targetDirectory.resolve("notes.txt"), "not a segment");
+        for (int sequence = 2; sequence <= 5; sequence++) {
+            replaceSegments(1, sequence);
+            runBackup(target, Duration.ofSeconds(1));
+        }
+
+        assertThat(verifyBackups()).isEqualTo(2);
+        assertThat(target.listKeys("a")).containsExactly(formatKey(1), formatKey(4), formatKey(5));
+        assertThat(targetDirectory.resolve("notes.txt")).exists();
+    }
+
+    @Test
+    void aCrashBeforeAnyStoreCallLeavesOnlyCompleteBackupsAndCanBeRepeated() throws Exception {
+        boolean hasCrashed = true;
+        for (int callCount = 0; hasCrashed; callCount++) {
+            createStores();
+            replaceSegments(1, 2);
+            runBackup(target, UNLIMITED);
+            replaceSegments(1, 3, 4);
+            AtomicInteger remainingCount = new AtomicInteger(callCount);
+            try {
+                runBackup(
+                        interceptCalls(target, _ -> {
+                            if (remainingCount.getAndDecrement() <= 0) {
+                                throw new IllegalStateException("crash");
+                            }
+                        }),
+                        Duration.ZERO);
+                hasCrashed = false;
+            } catch (IllegalStateException crash) {
+                assertThat(crash).hasMessage("crash");
+            }
+            assertThat(verifyBackups()).isPositive();
+
+            replaceSegments(1, 3, 5);
+            runBackup(target, Duration.ZERO);
+            assertThat(verifyBackups()).isOne();
+            assertThat(target.listKeys("a")).containsExactly(formatKey(1), formatKey(3), formatKey(5));
+        }
+    }
+
+    @Test
+    void anotherRunBeforeAnyStoreCallLeavesOnlyCompleteBackups() throws Exception {
+        AtomicInteger remainingCount = new AtomicInteger(-1);
+        for (int callCount = 0; remainingCount.get() < 0; callCount++) {
+            createStores();
+            replaceSegments(1, 2, 3);
+            remainingCount.set(callCount);
+
+            runBackup(
+                    interceptCalls(target, _ -> {
+                        if (remainingCount.getAndDecrement() == 0) {
+                            replaceSegments(1, 4);
+                            runBackup(target, Duration.ZERO);
+                        }
+                    }),
+                    Duration.ZERO);
+
+            assertThat(verifyBackups()).isPositive();
+        }
+    }
+
+    @Test
+    void refusesALocationWithAnotherUse() throws Exception {
+        replaceSegments(1);
+        runBackup(target, UNLIMITED);
+        List<String> sourceKeys = source.listKeys("");
+        List<String> targetKeys = target.listKeys("");
+
+        assertThatThrownBy(() -> runBackup(source, Duration.ZERO))
+                .hasMessageContaining("--to is a cluster's object store");
+        assertThatThrownBy(() -> new BackupLocation(target, new ClusterId("f".repeat(16)), directory))
+                .hasMessageContaining("--to is a backup of cluster " + CLUSTER_ID);
+        assertThat(source.listKeys("")).isEqualTo(sourceKeys);
+        assertThat(target.listKeys("")).isEqualTo(targetKeys);
+    }
+
+    @Test
+    void refusesAClusterThatHasReturnedToAnEarlierState() throws Exception {
+        replaceSegments(1);
+        Checkpoint.Builder checkpoint = runBackup(target, UNLIMITED).checkpoint().content().toBuilder();
+        checkpoint
+                .getManifestsBuilder(0)
+                .getSegmentsBuilder(0)
+                .getFilesBuilder(0)
+                .setChecksum(1);
+        Checkpoints.writeCheckpoint(source, latestTs + 1, checkpoint.build(), directory);
+        assertThatThrownBy(() -> runBackup(target, Duration.ZERO)).hasMessageContaining(formatKey(1) + " differs");
+
+        latestTs = -1;
+        replaceSegments(2);
+        assertThatThrownBy(() -> runBackup(target, Duration.ZERO)).hasMessageContaining("is newer than the cluster's");
+        assertThat(verifyBackups()).isOne();
+    }
+
+    @Test
+    void acceptsOnlyACheckpointWithOneCompleteSnapshot() {
+        Checkpoint.Builder checkpoint =
+                Checkpoint.newBuilder().setSnapshotTs(20).setGcHorizonTs(20);
+        checkpoint.addManifestsBuilder().setFlushedTs(20);
+        checkpoint.addManifestsBuilder().setPartition(1).setFlushedTs(30);
+        checkpoint.addCollectionsBuilder().setName("tickets").setPublishedTs(20);
+
+        assertThat(CheckpointWaiter.findBlocker(checkpoint.build(), 20)).isEmpty();
+        assertThat(CheckpointWaiter.findBlocker(checkpoint.build(), 21)).hasValue("partition 0 has flushed only 20");
+        checkpoint.getCollectionsBuilder(0).setPublishedTs(21);
+        assertThat(CheckpointWaiter.findBlocker(checkpoint.build(), 20))
+                .hasValue("'tickets' was published after the oldest flush");
+        assertThat(CheckpointWaiter.findBlocker(checkpoint.setGcHorizonTs(21).build(), 20))
+                .hasValue("partition 1 no longer has snapshot 20");
+    }
+
+    /** Advances the cluster by a second, in which it comes to have only these segments and deletes all other objects. */
+    private void replaceSegments(int... sequences) throws IOException {
+        source.deleteObjects(source.listKeys(""));
+        latestTs += 1_000_000;
+        PartitionManifest.Builder manifest = PartitionManifest.newBuilder().setFlushedTs(latestTs);
+        for (int sequence : sequences) {
+            byte[] content = createContent(formatKey(sequence));
+            Files.write(sourceDirectory.resolve(formatKey(sequence)), content);
+            manifest.addSegmentsBuilder()
+                    .setName("a1-p0-" + sequence)
+                    .addFilesBuilder()
+                    .setExtension("rows")
+                    .setSizeBytes(OBJECT_BYTES)
+                    .setChecksum(ByteBuffer.wrap(content).getLong(OBJECT_BYTES - Long.BYTES));
+        }
+        Checkpoints.writeCheckpoint(
+                source,
+                latestTs,
+                Checkpoint.newBuilder()
+                        .setFormatVersion(1)
+                        .addManifests(manifest)
+                        .build(),
+                directory);
+    }
+
+    private static String formatKey(int sequence) {
+        return "a1-p0-" + sequence + ".rows";
+    }
+
+    private static byte[] createContent(String key) {
+        byte[] body = new byte[OBJECT_BYTES - Long.BYTES];
+        new Random(key.hashCode()).nextBytes(body);
+        CRC32 checksum = new CRC32();
+        checksum.update(body);
+        return ByteBuffer.allocate(OBJECT_BYTES)
+                .put(body)
+                .putLong(checksum.getValue())
+                .array();
+    }
+
+    @CanIgnoreReturnValue
+    private BackupCopier.Result runBackup(ObjectStore store, Duration retention)
+            throws IOException, InterruptedException {
+        BackupLocation location = new BackupLocation(store, CLUSTER_ID, Files.createTempDirectory(directory, "run"));
+        BackupCopier.Result result = new BackupCopier(
+                        source, location, new BackupCopier.Options(verification, 1, directory), _ -> {})
+                .copyBackup(() -> CheckpointWaiter.selectSnapshot(
+                        StoredCheckpoint.findNewest(source, _ -> true).orElseThrow()));
+        var _ = location.deleteExpiredBackups(result.checkpoint(), retention, Set.copyOf(source.listKeys("")));
+        return result;
+    }
+
+    /** Asserts that each visible backup is complete, and returns their number. */
+    private int verifyBackups() throws IOException {
+        List<String> keys = Checkpoints.listKeys(target);
+        for (String key : keys) {
+            for (SegmentObject object :
+                    StoredCheckpoint.readCheckpoint(target, key).orElseThrow().listObjects()) {
+                assertThat(target.readObject(object.getKey())).isEqualTo(createContent(object.getKey()));
+            }
+        }
+        return keys.size();
+    }
+
+    private static ObjectStore interceptCalls(ObjectStore store, CallListener listener) {
+        return Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+            listener.interceptCall(method.getName());
+            try {
+                return method.invoke(store, arguments);
+            } catch (InvocationTargetException failure) {
+                throw failure.getTargetException();
+            }
+        });
+    }
+}

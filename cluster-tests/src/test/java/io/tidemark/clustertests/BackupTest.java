@@ -1,0 +1,410 @@
+package io.tidemark.clustertests;
+
+import static io.tidemark.clustertests.RandomWriter.scanContent;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.ObjectArrays;
+import io.tidemark.benchmarks.cluster.ManagedCluster;
+import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.client.Analyzer;
+import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.DenseVector;
+import io.tidemark.client.Document;
+import io.tidemark.client.Json;
+import io.tidemark.client.Patch;
+import io.tidemark.client.SearchMode;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.VersionedDelete;
+import io.tidemark.client.WriteRequest;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.testsupport.MinioServer;
+import io.tidemark.testsupport.TcpProxy;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code backup} and {@code recover} on real processes. */
+class BackupTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path clusterDirectory;
+
+    private static ManagedCluster cluster;
+    private static TidemarkClient client;
+    private static URI broker;
+    private static String storeOption;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestLauncher.startCluster(
+                clusterDirectory,
+                List.of(
+                        "--partitions=3",
+                        "--replicas=1",
+                        "--set=flush_interval=500ms",
+                        "--set=snapshot_retention=2s",
+                        "--set=log_retention=2s"));
+        client = TestClients.createRetryingClient(cluster.getBrokers());
+        broker = cluster.getBrokers().getFirst();
+        storeOption = "--object-store=" + cluster.getDirectory().resolve("objects");
+    }
+
+    @AfterEach
+    void dropCollections() {
+        listCollectionNames().forEach(client::deleteCollection);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void aBackupUnderWritesMergesAndErasuresRecoversToTheSameAnswers() throws Exception {
+        client.createCollection("tickets", CollectionSettings.DEFAULT.withAnalyzer(Analyzer.ENGLISH));
+        Map<String, CollectionSettings> otherSettings = createUnusualCollections();
+        RandomWriter writer = new RandomWriter(client, "tickets", 2000);
+        long acknowledgedTs = writer.writeOperations(2000);
+        AtomicBoolean isStopping = new AtomicBoolean();
+        CompletableFuture<Void> load = CompletableFuture.allOf(
+                repeatUntil(isStopping, () -> writer.writeOperations(50)),
+                repeatUntil(
+                        isStopping,
+                        () -> runCommand("purge", "--collection=tickets").requireSuccess()));
+        long mergeCount = client.getStatus().mergeCount();
+        long purgeTs = client.startPurge("tickets").purgeTs();
+        long snapshotTs;
+        try {
+            do {
+                snapshotTs = runBackup("--keep=0s");
+            } while (!client.getPurge(purgeTs).blockers().isEmpty());
+        } finally {
+            isStopping.set(true);
+        }
+        load.join();
+        assertThat(snapshotTs).isGreaterThanOrEqualTo(acknowledgedTs);
+        assertThat(client.getStatus().mergeCount()).isGreaterThan(mergeCount);
+        assertThat(client.getStatusJson().get("last_backup_ts").asLong()).isEqualTo(snapshotTs);
+        assertThat(TestClients.fetchMetrics(broker)).containsPattern("tidemark_backup_age_seconds \\d{1,3}\\.\\d+\n");
+        Map<String, RandomWriter.Entry> expected = writer.computeContent(snapshotTs);
+        assertThat(writer.computeContent(writer.writeOperations(50))).isNotEqualTo(expected);
+        // The erasures have ended the snapshot, so its answers come from a collection with the model's documents.
+        client.createCollection("model", CollectionSettings.DEFAULT.withAnalyzer(Analyzer.ENGLISH));
+        client.write(
+                "model",
+                WriteRequest.ofUpserts(expected.values().stream()
+                        .filter(entry -> entry.document() != null)
+                        .map(entry -> entry.document().withVersion(entry.version()))
+                        .toList()));
+        List<String> expectedHits = searchExactly(client, "model");
+
+        runRecover("--collection=tickets", "--as=restored").requireSuccess();
+        assertThat(scanContent(client, "restored")).isEqualTo(expected);
+        assertThat(searchExactly(client, "restored")).isNotEmpty().isEqualTo(expectedHits);
+
+        try (LocalCluster other =
+                        LocalCluster.start(new LocalCluster.Options(directory.resolve("new"), 0, 2, 1, 3, Map.of()));
+                TidemarkClient otherClient = TestClients.createRetryingClient(other.getBrokers())) {
+            URI otherBroker = other.getBrokers().getFirst();
+            assertThat(CommandResult.runCommand(otherBroker, "recover", "--object-store=" + getBackup())
+                            .requireSuccess())
+                    .contains("every write through commit_ts " + snapshotTs, "and none after it", "deleted or purged");
+            assertThat(scanContent(otherClient, "tickets")).isEqualTo(expected);
+            assertThat(searchExactly(otherClient, "tickets")).isEqualTo(expectedHits);
+            otherSettings.forEach((name, settings) -> {
+                assertThat(otherClient.getCollection(name).toSettings()).isEqualTo(settings);
+                assertThat(scanContent(otherClient, name)).isEqualTo(scanContent(client, name));
+            });
+            assertThat(CommandResult.runCommand(otherBroker, "backup", storeOption, "--to=" + getBackup())
+                            .errors())
+                    .contains("is not the store of cluster");
+        }
+    }
+
+    /** Covers each setting, an empty collection, and a document that patches have grown beyond the limit of an upsert. */
+    private static Map<String, CollectionSettings> createUnusualCollections() {
+        CollectionSettings small = CollectionSettings.DEFAULT.withPartitions(1);
+        Map<String, CollectionSettings> settingsByName =
+                new HashMap<>(Map.of("empty", small, "vectors", small.withVectorDimensions(2)));
+        settingsByName.forEach(client::createCollection);
+        client.write(
+                "vectors",
+                WriteRequest.ofUpserts(
+                        List.of(new Document("a", "").withVersion(0L).withVector(DenseVector.of(0.1f, -3f)))));
+        for (int round = 0; round < 2; round++) {
+            Map<String, Object> attributes = new HashMap<>();
+            IntStream.range(200 * round, 200 * round + 200).forEach(index -> attributes.put("field" + index, index));
+            client.write("vectors", WriteRequest.ofPatches(List.of(new Patch("a", attributes))));
+        }
+        settingsByName.replaceAll((name, _) -> client.getCollection(name).toSettings());
+        return settingsByName;
+    }
+
+    @Test
+    void replaceDiscardsLaterVersionsAndEndsTheOldHistory() {
+        client.createCollection("tickets");
+        RandomWriter writer = new RandomWriter(client, "tickets", 300);
+        long commitTs = writer.writeOperations(300);
+        var _ = runBackup();
+        long deleteTs = client.write(
+                "tickets",
+                WriteRequest.ofVersionedDeletes(IntStream.range(0, 400)
+                        .mapToObj(index -> new VersionedDelete("d" + index, 1000))
+                        .toList()));
+        assertThat(runRecover().errors()).contains("exists in the target cluster");
+
+        runRecover("--replace").requireSuccess();
+
+        assertThat(scanContent(client, "tickets")).isEqualTo(writer.computeContent(commitTs));
+        assertThatThrownBy(() -> client.getChanges("tickets", deleteTs, 1)).hasMessageContaining("snapshot_expired");
+    }
+
+    @Test
+    void anEarlierBackupUndoesADropAndAnEarlierSnapshotUndoesWrites() {
+        client.createCollection("tickets");
+        String pinId = client.createPin(TIMEOUT).pinId();
+        RandomWriter writer = new RandomWriter(client, "tickets", 300);
+        long firstTs = writer.writeOperations(300);
+        long secondTs = writer.writeOperations(300);
+        var _ = runBackup();
+        client.releasePin(pinId);
+        client.deleteCollection("tickets");
+        var _ = runBackup();
+
+        String key = findGroup(
+                "pass --catalog (\\S+)", runRecover("--collection=tickets").errors());
+        runRecover("--collection=tickets", "--catalog=" + key).requireSuccess();
+        runRecover("--collection=tickets", "--as=earlier", "--snapshot-ts=" + firstTs)
+                .requireSuccess();
+
+        assertThat(scanContent(client, "tickets")).isEqualTo(writer.computeContent(secondTs));
+        assertThat(scanContent(client, "earlier")).isEqualTo(writer.computeContent(firstTs));
+        assertThat(runRecover("--snapshot-ts=1").errors()).contains("No checkpoint has");
+    }
+
+    @Test
+    void aKilledRecoveryShowsNoPartialCollectionAndCanBeRepeated() throws Exception {
+        client.createCollection("tickets");
+        RandomWriter writer = new RandomWriter(client, "tickets", 6000);
+        // One of these has the first partition, so it is published while "tickets" is incomplete.
+        List<String> smallNames = List.of("small0", "small1", "small2");
+        for (String name : smallNames) {
+            client.createCollection(name, 1);
+            client.write(name, WriteRequest.ofUpserts(List.of(new Document(name, "refund"))));
+        }
+        long commitTs = writer.writeOperations(6000);
+        var _ = runBackup();
+        dropCollections();
+
+        for (String line : List.of("Copying partition 0", "Copying partition 1", "Copying partition 2")) {
+            killCommandWhen(
+                    () -> Files.readString(getOutputFile()).contains(line),
+                    Map.of(),
+                    "recover",
+                    "--object-store=" + getBackup());
+            for (String name : listCollectionNames()) {
+                assertThat(scanContent(client, name))
+                        .as(name)
+                        .hasSize(
+                                smallNames.contains(name)
+                                        ? 1
+                                        : writer.computeContent(commitTs).size());
+            }
+        }
+        assertThat(listCollectionNames()).isNotEmpty().doesNotContain("tickets");
+        // The hidden collections of the killed runs are in this backup's checkpoint.
+        Path otherBackup = directory.resolve("other");
+        runCommand("backup", storeOption, "--to=" + otherBackup).requireSuccess();
+
+        assertThat(runRecover().requireSuccess()).contains("Skipped 'small");
+
+        assertThat(scanContent(client, "tickets")).isEqualTo(writer.computeContent(commitTs));
+        smallNames.forEach(name -> assertThat(scanContent(client, name)).containsOnlyKeys(name));
+        assertThat(runRecover().errors()).contains("an earlier run of this recovery has finished");
+        assertThat(runCommand("recover", "--object-store=" + otherBackup, "--replace")
+                        .requireSuccess())
+                .doesNotContain("tickets");
+    }
+
+    @Test
+    void aKilledBackupToS3IsInvisibleAndCanBeRepeated() throws Exception {
+        client.createCollection("tickets");
+        RandomWriter writer = new RandomWriter(client, "tickets", 6000);
+        long commitTs = writer.writeOperations(6000);
+        try (MinioServer server = MinioServer.startServer(directory);
+                TcpProxy proxy = new TcpProxy(server.getAddress())) {
+            Map<String, String> environment = new HashMap<>(server.getEnvironment());
+            environment.put("AWS_ENDPOINT_URL", "http://" + proxy.getAddress());
+            Path objects = server.getBucketDirectory().resolve("backup");
+            String location = "s3://" + MinioServer.BUCKET + "/backup";
+            proxy.setBytesPerSecond(20_000);
+            killCommandWhen(
+                    () -> Files.exists(objects) && objects.toFile().list().length > 2,
+                    environment,
+                    "backup",
+                    storeOption,
+                    "--to=" + location,
+                    "--concurrency=1");
+            environment = server.getEnvironment();
+            assertThat(runProcess(environment, "recover", "--object-store=" + location))
+                    .isOne();
+            assertThat(getOutputFile()).content().contains("has no checkpoint");
+
+            assertThat(runProcess(environment, "backup", storeOption, "--to=" + location, "--keep=7d"))
+                    .isZero();
+            assertThat(runProcess(
+                            environment,
+                            "recover",
+                            "--object-store=" + location,
+                            "--collection=tickets",
+                            "--as=restored"))
+                    .isZero();
+        }
+        assertThat(scanContent(client, "restored")).isEqualTo(writer.computeContent(commitTs));
+    }
+
+    @Test
+    void aDamagedBackupPublishesNothing() throws IOException {
+        client.createCollection("tickets");
+        new RandomWriter(client, "tickets", 300).writeOperations(300);
+        var _ = runBackup();
+        try (ObjectStore backup = ObjectStore.open(getBackup().toString())) {
+            backup.deleteObjects(backup.listKeys("a").stream()
+                    .filter(key -> key.matches(".*-p2-.*text"))
+                    .toList());
+        }
+
+        CommandResult result = runRecover("--collection=tickets", "--as=restored");
+
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.errors()).contains("of partition 2 is damaged", "--salvage");
+        assertThat(listCollectionNames()).containsExactly("tickets");
+    }
+
+    private Path getBackup() {
+        return directory.resolve("backup");
+    }
+
+    private Path getOutputFile() {
+        return directory.resolve("command.log");
+    }
+
+    /** Returns the backup's snapshot. */
+    private long runBackup(String... options) {
+        String output = runCommand(
+                        "backup",
+                        ObjectArrays.concat(new String[] {storeOption, "--to=" + getBackup()}, options, String.class))
+                .requireSuccess();
+        return Long.parseLong(findGroup("through commit_ts (\\d+)", output));
+    }
+
+    private CommandResult runRecover(String... options) {
+        return runCommand("recover", ObjectArrays.concat("--object-store=" + getBackup(), options));
+    }
+
+    private static CommandResult runCommand(String name, String... options) {
+        return CommandResult.runCommand(broker, name, options);
+    }
+
+    private Process startProcess(Map<String, String> environment, String... arguments) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(
+                ObjectArrays.concat(TestLauncher.writeScript(directory).toString(), arguments));
+        builder.command().addAll(List.of("--url=" + broker, "--temporary-directory=" + directory));
+        builder.environment().keySet().removeIf(name -> name.contains("AWS_"));
+        builder.environment().putAll(environment);
+        return builder.redirectErrorStream(true)
+                .redirectOutput(getOutputFile().toFile())
+                .start();
+    }
+
+    private int runProcess(Map<String, String> environment, String... arguments) throws Exception {
+        Process process = startProcess(environment, arguments);
+        try {
+            assertThat(process.waitFor(TIMEOUT)).isTrue();
+            return process.exitValue();
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
+    private void killCommandWhen(Callable<Boolean> condition, Map<String, String> environment, String... arguments)
+            throws Exception {
+        Process process = startProcess(environment, arguments);
+        try {
+            await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(5)).until(condition);
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
+    private static CompletableFuture<Void> repeatUntil(AtomicBoolean isStopping, Runnable action) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    while (!isStopping.get()) {
+                        action.run();
+                    }
+                },
+                Thread::startVirtualThread);
+    }
+
+    private static List<String> listCollectionNames() {
+        return Json.MAPPER
+                .readTree(TestClients.sendGet(broker.resolve("/v1/collections")).body())
+                .findValuesAsString("name");
+    }
+
+    private static List<String> searchExactly(TidemarkClient client, String collection) {
+        long minTs = client.getCollection(collection).snapshotTs();
+        List<String> hits = new ArrayList<>();
+        for (SearchMode mode : SearchMode.values()) {
+            for (String word : RandomWriter.WORDS) {
+                SearchRequest request = SearchRequest.of(word + " refunds")
+                        .withMode(mode)
+                        .withExact(true)
+                        .withLimit(50)
+                        .withMinTs(minTs)
+                        .withTimeoutMs(30_000);
+                client.search(collection, request)
+                        .hits()
+                        .forEach(hit -> hits.add(hit.id() + " " + hit.score() + " " + hit.keyword() + " " + hit.vector()
+                                + " " + hit.version()));
+            }
+        }
+        return hits;
+    }
+
+    private static String findGroup(String regex, String text) {
+        assertThat(text).containsPattern(regex);
+        return Pattern.compile(regex)
+                .matcher(text)
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group(1);
+    }
+}

@@ -1,0 +1,213 @@
+package io.tidemark.clustertests;
+
+import static io.tidemark.clustertests.RandomWriter.scanContent;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.tidemark.api.cluster.SegmentCollections;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.benchmarks.cluster.ManagedCluster;
+import io.tidemark.cli.backup.StoredCheckpoint;
+import io.tidemark.client.Document;
+import io.tidemark.client.Json;
+import io.tidemark.client.Patch;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.VersionedDelete;
+import io.tidemark.client.WriteRequest;
+import io.tidemark.clustertests.RandomWriter.Entry;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code recover --salvage} from the store of a running cluster that has lost the middle one of three segments. */
+class SalvageTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    /** Each has its own partition, and loses the file with its name as the extension. */
+    private static final List<String> COLLECTIONS = List.of("rows", "text");
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    private ManagedCluster cluster;
+    private TidemarkClient client;
+    private Path store;
+    private long commitTs;
+
+    @AfterEach
+    void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void copiesOnlyExactDocumentsAndReportsAllOthers() throws IOException {
+        cluster = TestLauncher.startCluster(
+                directory,
+                List.of(
+                        "--partitions=2",
+                        "--replicas=1",
+                        "--set=flush_interval=500ms",
+                        "--set=log_retention=1s",
+                        "--set=snapshot_retention=2s"));
+        client = TestClients.createRetryingClient(cluster.getBrokers());
+        store = cluster.getDirectory().resolve("objects");
+        client.setIndexingPaused(true);
+        COLLECTIONS.forEach(name -> client.createCollection(name, 1));
+        writeDocuments("old", 5L, "old", "deletedInLoss", "unversionedLater");
+        var _ = flushSegments();
+        writeDocuments("lost", 7L, "lost", "replacedLater", "staleUnflushed", "patchedUnflushed");
+        writeRequest(WriteRequest.ofVersionedDeletes(List.of(new VersionedDelete("deletedInLoss", 8))));
+        List<SegmentInfo> lostSegments = flushSegments();
+        writeDocuments("new", 9L, "replacedLater", "new");
+        writeDocuments("new", null, "unversionedLater", "unversioned", "deletedUnflushed");
+        var _ = flushSegments();
+        waitForLogTruncation();
+        writeDocuments("stale", 6L, "staleUnflushed", "replacedLater");
+        writeDocuments("unflushed", 10L, "new");
+        writeDocuments("", null, "unflushed");
+        writeRequest(WriteRequest.ofDeletes(List.of("deletedUnflushed"))
+                .withPatches(Stream.of("unversioned", "patchedUnflushed")
+                        .map(id -> new Patch(id, Map.of("open", true)))
+                        .toList()));
+        loseFiles(lostSegments);
+        Map<String, Entry> expected = new TreeMap<>(Map.of(
+                "replacedLater", new Entry(new Document("replacedLater", "new"), 9L),
+                "new", new Entry(new Document("new", "unflushed"), 10L),
+                "unversioned", new Entry(new Document("unversioned", "new", Map.of("open", true)), null),
+                "unflushed", new Entry(new Document("unflushed", ""), null)));
+
+        assertThat(runCommand("recover", "--object-store=" + store, "--replace").errors())
+                .contains("'rows' was not recovered", "'text' was not recovered");
+        String output = runCommand(
+                        "recover",
+                        "--object-store=" + store,
+                        "--replace",
+                        "--salvage",
+                        "--report-directory=" + directory)
+                .requireSuccess();
+
+        verifyLostText(new TreeMap<>(expected), output);
+        verifyLostRows(expected, output);
+        client.setIndexingPaused(false);
+        await().atMost(TIMEOUT)
+                .until(() -> client.getStatusJson().get("damaged_objects").isEmpty());
+    }
+
+    private void verifyLostText(Map<String, Entry> expected, String output) throws IOException {
+        List<String> lostIds = List.of("lost", "patchedUnflushed", "staleUnflushed");
+        lostIds.forEach(id -> expected.put(id, new Entry(null, 6L)));
+        expected.put("old", new Entry(new Document("old", "old"), 5L));
+        expected.put("unversionedLater", new Entry(new Document("unversionedLater", "new"), 5L));
+        expected.put("deletedInLoss", new Entry(null, 8L));
+        assertThat(scanContent(client, "text")).isEqualTo(expected);
+        assertThat(Files.readAllLines(findFile("text-lost-ids", output)))
+                .extracting(line -> Json.MAPPER.readTree(line).get("id").asString())
+                .isEqualTo(lostIds);
+    }
+
+    private void verifyLostRows(Map<String, Entry> expected, String output) {
+        Map<String, Entry> uncertain = Map.of(
+                "old", new Entry(new Document("old", "old"), 5L),
+                "deletedInLoss", new Entry(new Document("deletedInLoss", "old"), 5L),
+                "unversionedLater", new Entry(new Document("unversionedLater", "new"), 5L),
+                "staleUnflushed", new Entry(new Document("staleUnflushed", "stale"), 6L));
+        uncertain.forEach((id, entry) -> expected.put(id, new Entry(null, entry.version() - 1)));
+        assertThat(scanContent(client, "rows")).isEqualTo(expected);
+        assertThat(output).contains("Lost: the writes to partition");
+
+        runCommand(
+                        "import",
+                        "--collection=rows",
+                        findFile("rows-uncertain", output).toString())
+                .requireSuccess();
+        expected.putAll(uncertain);
+        assertThat(scanContent(client, "rows")).isEqualTo(expected);
+    }
+
+    private void writeDocuments(String text, Long version, String... ids) {
+        writeRequest(WriteRequest.ofUpserts(Stream.of(ids)
+                .map(id -> new Document(id, text).withVersion(version))
+                .toList()));
+    }
+
+    private void writeRequest(WriteRequest request) {
+        COLLECTIONS.forEach(name -> commitTs = client.write(name, request.withTimeoutMs(30_000)));
+    }
+
+    /** Returns the new segment of each collection. */
+    private List<SegmentInfo> flushSegments() throws IOException {
+        long flushTs = client.requestFlush();
+        try (ObjectStore objects = ObjectStore.open(store.toString())) {
+            return await()
+                    .atMost(TIMEOUT)
+                    .until(
+                            () -> StoredCheckpoint.findNewest(
+                                    objects,
+                                    checkpoint -> checkpoint.getManifestsList().stream()
+                                            .allMatch(manifest -> manifest.getFlushedTs() >= flushTs)),
+                            Optional::isPresent)
+                    .orElseThrow()
+                    .content()
+                    .getManifestsList()
+                    .stream()
+                    .map(manifest -> manifest.getSegmentsList().getLast())
+                    .sorted(Comparator.comparingLong(
+                            segment -> SegmentCollections.streamIds(segment).sum()))
+                    .toList();
+        }
+    }
+
+    private void waitForLogTruncation() {
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThatThrownBy(() -> client.getChanges("text", commitTs - 1, 1))
+                        .hasMessageContaining("snapshot_expired"));
+    }
+
+    private void loseFiles(List<SegmentInfo> segments) throws IOException {
+        List<String> cacheNodes = Stream.of("indexer", "keyword-reader", "vector-reader")
+                .flatMap(role -> cluster.listNodeNames(role).stream())
+                .toList();
+        cacheNodes.forEach(cluster::killNode);
+        for (String name : cacheNodes) {
+            MoreFiles.deleteDirectoryContents(
+                    Path.of(cluster.getNode(name).dataDirectory()), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        for (int index = 0; index < COLLECTIONS.size(); index++) {
+            Files.delete(store.resolve(segments.get(index).getName() + "." + COLLECTIONS.get(index)));
+        }
+        cacheNodes.forEach(cluster::restartNode);
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(
+                                client.getStatusJson().get("damaged_objects").findValuesAsString("state"))
+                        .containsExactly("lost", "lost"));
+    }
+
+    private CommandResult runCommand(String name, String... options) {
+        return CommandResult.runCommand(cluster.getBrokers().getFirst(), name, options);
+    }
+
+    private static Path findFile(String namePrefix, String output) {
+        return Path.of(Pattern.compile("\\S+/" + namePrefix + "\\S+")
+                .matcher(output)
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group());
+    }
+}

@@ -14,10 +14,14 @@ import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.proto.ServerMessage;
 import io.tidemark.controller.proto.ViewUpdate;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -35,12 +39,26 @@ public final class ClientProtocol {
     /** Up to this many readers take their cuts from the leader alone, which saves a message delay. */
     public static final int MAX_LEADER_READER_COUNT = 32;
 
+    /**
+     * The replies to these requests can take megabytes, and share the stream with the cuts and freshness proofs. Only one
+     * request of each kind is in flight, which bounds the bytes that a cut can wait behind.
+     */
+    private static final Set<Request.KindCase> LARGE_REPLY_KINDS = Set.of(
+            Request.KindCase.READ_CUTS,
+            Request.KindCase.GET_STATUS,
+            Request.KindCase.GET_GARBAGE,
+            Request.KindCase.GET_MANIFESTS,
+            Request.KindCase.GET_PURGE);
+
     private final long clientId;
     private final FollowerSelector followerSelector;
     private final LongSupplier monotonicMicros;
     private final Consumer<Cut> cutListener;
     /** In order of deadline. */
     private final LinkedHashMap<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+
+    /** The pending requests of each of {@link #LARGE_REPLY_KINDS}, oldest first. */
+    private final Map<Request.KindCase, Deque<PendingRequest>> queuesByKind = new EnumMap<>(Request.KindCase.class);
 
     private final Map<Integer, ShardReport> latestShardReports = new TreeMap<>();
     private volatile @Nullable LocalView view;
@@ -50,7 +68,19 @@ public final class ClientProtocol {
     private long latestCutMicros;
     private long nextRequestId;
 
-    private record PendingRequest(ClientMessage message, long deadlineMicros, CompletableFuture<Reply> reply) {}
+    private static final class PendingRequest {
+        final ClientMessage message;
+        final long deadlineMicros;
+        final CompletableFuture<Reply> reply;
+        /** True while the request waits for the reply to an earlier one. */
+        boolean isQueued;
+
+        PendingRequest(ClientMessage message, long deadlineMicros, CompletableFuture<Reply> reply) {
+            this.message = message;
+            this.deadlineMicros = deadlineMicros;
+            this.reply = reply;
+        }
+    }
 
     /** {@code clientId} is random for each process start; it makes command ids unique. */
     public ClientProtocol(
@@ -114,9 +144,33 @@ public final class ClientProtocol {
         }
         ClientMessage message =
                 ClientMessage.newBuilder().setRequest(request.setId(requestId)).build();
-        pendingRequests.put(
-                requestId, new PendingRequest(message, monotonicMicros.getAsLong() + REQUEST_TIMEOUT_MICROS, reply));
-        sendToLeader(message);
+        PendingRequest pending =
+                new PendingRequest(message, monotonicMicros.getAsLong() + REQUEST_TIMEOUT_MICROS, reply);
+        pendingRequests.put(requestId, pending);
+        if (LARGE_REPLY_KINDS.contains(request.getKindCase())) {
+            pending.isQueued = true;
+            queuesByKind
+                    .computeIfAbsent(request.getKindCase(), _ -> new ArrayDeque<>())
+                    .add(pending);
+            advanceQueues();
+        } else {
+            sendToLeader(message);
+        }
+    }
+
+    /** Removes the answered and expired requests from each queue, and sends its first one unless that is in flight. */
+    private void advanceQueues() {
+        for (Deque<PendingRequest> queue : queuesByKind.values()) {
+            while (!queue.isEmpty()
+                    && !pendingRequests.containsKey(
+                            queue.getFirst().message.getRequest().getId())) {
+                queue.removeFirst();
+            }
+            if (!queue.isEmpty() && queue.getFirst().isQueued) {
+                queue.getFirst().isQueued = false;
+                sendToLeader(queue.getFirst().message);
+            }
+        }
     }
 
     public void reportShard(ShardReport report) {
@@ -134,11 +188,12 @@ public final class ClientProtocol {
         for (Reply reply : message.getRepliesList()) {
             PendingRequest request = pendingRequests.remove(reply.getRequestId());
             if (request != null && reply.hasFailure()) {
-                request.reply().completeExceptionally(TidemarkException.fromFailure(reply.getFailure()));
+                request.reply.completeExceptionally(TidemarkException.fromFailure(reply.getFailure()));
             } else if (request != null) {
-                request.reply().complete(reply);
+                request.reply.complete(reply);
             }
         }
+        advanceQueues();
     }
 
     /** A node can have a direct and a relayed stream to one leader. The next to deliver a cut replaces a closed one. */
@@ -158,6 +213,7 @@ public final class ClientProtocol {
                 monotonicMicros.getAsLong(),
                 "No controller leader answered within " + REQUEST_TIMEOUT_MICROS / 1000
                         + " ms; check that a majority of the controller nodes is reachable");
+        advanceQueues();
     }
 
     public void failAllRequests(String message) {
@@ -165,12 +221,11 @@ public final class ClientProtocol {
     }
 
     private void failRequests(long deadlineMicros, String message) {
-        while (!pendingRequests.isEmpty()
-                && pendingRequests.firstEntry().getValue().deadlineMicros() <= deadlineMicros) {
+        while (!pendingRequests.isEmpty() && pendingRequests.firstEntry().getValue().deadlineMicros <= deadlineMicros) {
             pendingRequests
                     .pollFirstEntry()
                     .getValue()
-                    .reply()
+                    .reply
                     .completeExceptionally(new TidemarkException(ErrorCode.UNAVAILABLE, message));
         }
     }
@@ -188,7 +243,9 @@ public final class ClientProtocol {
             leader = stream;
             leaderTerm = update.getTerm();
             List.copyOf(latestShardReports.values()).forEach(this::reportShard);
-            pendingRequests.values().forEach(request -> sendToLeader(request.message()));
+            pendingRequests.values().stream()
+                    .filter(request -> !request.isQueued)
+                    .forEach(request -> sendToLeader(request.message));
         }
         if (isNewCut) {
             cutListener.accept(update.getCut());

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** The sequenced position of each log shard, and the retained cuts that have shard ranges. */
 public final class CutLog {
     private static final int MAX_PAGE_CUT_COUNT = 2_000;
+    /** A page delays the new cuts on its stream, and a cut grows with the number of log shards. */
+    private static final int MAX_PAGE_BYTES = 512 << 10;
     /** Each retained cut takes memory here, so the limit on pinned bytes must also bound their number. */
     private static final int MIN_CUT_BYTES = 4096;
     /** The map entry, its key, and the headers of the ByteString and its array. */
@@ -204,8 +206,10 @@ public final class CutLog {
                     "after_ts " + afterTs + " has left the log, which is truncated through " + truncatedTs);
         }
         Reply.Cuts.Builder page = Reply.Cuts.newBuilder();
+        long pageBytes = 0;
         for (Map.Entry<Long, ByteString> cut : cutsByTs.tailMap(afterTs, false).entrySet()) {
-            if (page.addCuts(cut.getValue()).getCutsCount() == MAX_PAGE_CUT_COUNT) {
+            pageBytes += cut.getValue().size();
+            if (page.addCuts(cut.getValue()).getCutsCount() == MAX_PAGE_CUT_COUNT || pageBytes >= MAX_PAGE_BYTES) {
                 return page.setThroughTs(cut.getKey()).build();
             }
         }

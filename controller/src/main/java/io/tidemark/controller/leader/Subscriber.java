@@ -25,7 +25,7 @@ final class Subscriber {
         this.session = session;
         this.filter = new ViewFilter(heartbeat);
         unsent.setIsFromFollower(isFromFollower)
-                .addUpdates(filter.filterFullView(committed.buildFullView(heartbeat.getKnownTs())));
+                .addUpdates(filter.filterFullView(committed.buildFullView(heartbeat.getKnownTs()), committed));
         sendReplies(List.of());
     }
 

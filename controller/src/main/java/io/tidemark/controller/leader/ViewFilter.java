@@ -25,13 +25,22 @@ final class ViewFilter {
         followsAllPartitions = roles.contains(Role.BROKER.getWireName()) || roles.contains(Role.INDEXER.getWireName());
     }
 
-    ViewUpdate filterFullView(ViewUpdate view) {
-        if (followsAllPartitions) {
-            return view;
+    /** @param view the result of {@link ControllerState#buildFullView} for the subscriber's latest cut */
+    ViewUpdate filterFullView(ViewUpdate view, ControllerState committed) {
+        ViewUpdate.Builder filtered = view.toBuilder();
+        if (view.hasPlacement()) {
+            filtered.getPlacementBuilder().clearChains();
         }
-        assignedPartitions = findAssignedPartitions(view.getPlacement());
-        ViewUpdate.Builder filtered = view.toBuilder().clearManifests();
-        assignedPartitions.stream().forEach(partition -> filtered.addManifests(view.getManifests(partition)));
+        if (!followsAllPartitions) {
+            assignedPartitions = findAssignedPartitions(committed.getPlacement());
+            // After a new placement, the node may lack a manifest that has not changed.
+            List<PartitionManifest> manifests =
+                    view.hasPlacement() ? committed.listManifests() : view.getManifestsList();
+            filtered.clearManifests();
+            manifests.stream()
+                    .filter(manifest -> assignedPartitions.get(manifest.getPartition()))
+                    .forEach(filtered::addManifests);
+        }
         return filtered.build();
     }
 

@@ -66,6 +66,7 @@ public final class ControllerState {
     private final EpochLog epochs;
     private final AttributeGrowthHistory growthHistory;
     private final CollectionWriteRanges writeRanges;
+    private final ViewChangeTimes changeTimes;
     private long term;
     private Cut latestCut;
     private Placement placement;
@@ -91,6 +92,7 @@ public final class ControllerState {
         epochs = new EpochLog(view);
         growthHistory = new AttributeGrowthHistory(snapshot);
         writeRanges = new CollectionWriteRanges(snapshot);
+        changeTimes = new ViewChangeTimes(view);
         term = view.getTerm();
         latestCut = view.getCut();
         placement = view.getPlacement();
@@ -150,6 +152,7 @@ public final class ControllerState {
         if (!shards.equals(previousShards)) {
             changes.addAllLogShards(shards);
         }
+        changeTimes.recordChanges(changes, ts);
         return new Transition(buildUpdate(changes), replies);
     }
 
@@ -157,12 +160,11 @@ public final class ControllerState {
     public ViewUpdate buildFullView(long knownTs) {
         ViewUpdate.Builder view = ViewUpdate.newBuilder()
                 .setGenesis(genesis)
-                .addAllManifests(manifests.listManifests())
                 .addAllLogShards(cutLog.listShards())
                 .setErasurePlan(erasures.getPlan())
                 .setEpochHistory(epochs.getHistory())
-                .setObjectStore(ledger.getObjectStore())
-                .setPlacement(placement);
+                .setObjectStore(ledger.getObjectStore());
+        changeTimes.writeView(view, knownTs, placement, manifests.listManifests());
         catalog.writeView(view, knownTs);
         return buildUpdate(view);
     }

@@ -1,0 +1,41 @@
+package io.tidemark.controller.state;
+
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.controller.proto.Placement;
+import io.tidemark.controller.proto.ViewUpdate;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * When the placement and each manifest last changed, so that a client that reconnects receives only what it lacks. The
+ * times are not stored: a member that starts from a snapshot assumes that everything changed at the snapshot's cut.
+ */
+final class ViewChangeTimes {
+    private final long[] manifestTimestamps;
+    private long placementTs;
+
+    ViewChangeTimes(ViewUpdate view) {
+        placementTs = view.getCut().getTs();
+        manifestTimestamps = new long[view.getGenesis().getPartitionCount()];
+        Arrays.fill(manifestTimestamps, placementTs);
+    }
+
+    void recordChanges(ViewUpdate.Builder changes, long ts) {
+        changes.getManifestsList().forEach(manifest -> manifestTimestamps[manifest.getPartition()] = ts);
+        if (changes.hasPlacement()) {
+            placementTs = ts;
+        }
+    }
+
+    /** Writes what has changed after {@code knownTs}, or everything if that is 0. */
+    void writeView(ViewUpdate.Builder view, long knownTs, Placement placement, List<PartitionManifest> manifests) {
+        if (knownTs == 0 || placementTs > knownTs) {
+            view.setPlacement(placement);
+        }
+        for (PartitionManifest manifest : manifests) {
+            if (knownTs == 0 || manifestTimestamps[manifest.getPartition()] > knownTs) {
+                view.addManifests(manifest);
+            }
+        }
+    }
+}

@@ -53,6 +53,7 @@ class StalledReplicaTest extends ReaderFixture {
                     .containsExactlyInAnyOrder(0, 1, 2);
         });
 
+        assertThat(cluster.controller.buildReport().getLoadingPartitionsList()).isEmpty();
         cluster.store.isDownloadFailing = false;
         AWAIT.until(() -> cluster.controller.buildReport().getStalledPartitionsCount() == 0);
     }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChainPlanner {
     /** The replicas of vacant runs are outside their hosts' runs, so they widen the mergers' ranges. */
-    private static final double MAX_VACANT_FRACTION = 0.125;
+    static final double MAX_VACANT_FRACTION = 0.125;
 
     /** Bounds the planning time, during which no cut is published. */
     private static final int MAX_ORIGIN_COUNT = 32;
@@ -36,7 +36,8 @@ final class ChainPlanner {
     /** Returns the next chain, and sets {@link Host#run} of each member to its run in the returned builder. */
     static Chain.Builder planChain(Chain current, ReplicaLayout layout, int replicaCount) {
         Chain.Builder chain = current.toBuilder();
-        if (current.getReplicaCount() != replicaCount || !assignExistingRuns(chain, layout)) {
+        if (current.getReplicaCount() != replicaCount
+                || (!assignExistingRuns(chain, layout) && !layout.getStability().awaitsAbsentReaders())) {
             int origin = current.getRunsCount() == 0 ? 0 : current.getRuns(0).getFirstPartition();
             assignNewRuns(chain.clearRuns().setReplicaCount(replicaCount), layout, origin);
         }
@@ -65,6 +66,7 @@ final class ChainPlanner {
                 successor.run = run.setNodeName(successor.node.getName());
             } else {
                 vacantCount++;
+                layout.addVacantRun(run);
             }
         }
         return unassigned.isEmpty() && vacantCount <= MAX_VACANT_FRACTION * chain.getRunsCount();

@@ -11,6 +11,7 @@ import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.controller.client.ClientProtocol;
 import io.tidemark.controller.proto.Placement;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +28,7 @@ public final class NodeRegistry {
     private static final long MAX_LAG_MICROS = 2_000_000;
     private static final long SETTLE_MICROS = 500_000;
     private static final long RETIRED_NODE_RETENTION_MICROS = TimeUnit.HOURS.toMicros(1);
-    /** Downloading a partition takes far longer than noticing a failure, and another replica would be no faster. */
+    /** A replica reports no progress while it replays the log or waits for a migration, and another would be no faster. */
     private static final int LOADING_TIMEOUT_FACTOR = 30;
 
     /** A slow node looks idle once its replicas have moved away; without this delay they would move straight back. */
@@ -40,6 +41,7 @@ public final class NodeRegistry {
     private final LongSupplier monotonicMicros;
     private final Map<String, NodeRecord> nodes = new TreeMap<>();
     private final ReaderReachability reachability = new ReaderReachability();
+    private final Map<Role, LaneStability> stabilityByRole = new EnumMap<>(Role.class);
     private long graceStartMicros;
     private long latestHeartbeatMicros;
     /** A clock that stops while no node's heartbeats arrive, as when this member is paused. */
@@ -51,6 +53,9 @@ public final class NodeRegistry {
         final long registeredMicros;
         NodeReport report = NodeReport.getDefaultInstance();
         long heartbeatMicros;
+        /** The first heartbeat, or the first after the node was last silent. */
+        long arrivalMicros;
+
         long lagExpiryMicros = Long.MIN_VALUE;
         long recoveryEndMicros = Long.MIN_VALUE;
         /** The end of a recovery that was inferred from missing heartbeats alone. */
@@ -81,6 +86,7 @@ public final class NodeRegistry {
     /** Restarts every timeout: silence or lag before this leadership may have been this member's own fault. */
     public void startGracePeriod() {
         graceStartMicros = monotonicMicros.getAsLong();
+        stabilityByRole.clear();
         for (NodeRecord node : nodes.values()) {
             node.behindSinceMicros.clear();
             node.silenceStartMicros = receivingMicros;
@@ -121,6 +127,7 @@ public final class NodeRegistry {
             }
         }
         node.silenceStartMicros = receivingMicros;
+        node.arrivalMicros = isNewNode || !isAlive(node) ? nowMicros : node.arrivalMicros;
         node.report = report;
         node.heartbeatMicros = nowMicros;
         node.loadedReplicas = loadedReplicas;
@@ -161,6 +168,19 @@ public final class NodeRegistry {
         return streamLiveNodes(role).allMatch(node -> node.registeredMicros <= settledMicros)
                 ? listLiveNodes(role)
                 : List.of();
+    }
+
+    /** Updates and returns the stability of {@code role}. Indexers have nothing to load, so nobody waits for them. */
+    LaneStability assessStability(Role role, int expectedCount, int partitionCount) {
+        LaneStability stability = stabilityByRole.computeIfAbsent(role, _ -> new LaneStability(replicaTimeoutMicros));
+        if (role != Role.INDEXER) {
+            long[] arrivalMicros = streamLiveNodes(role)
+                    .mapToLong(node -> node.arrivalMicros)
+                    .sorted()
+                    .toArray();
+            stability.updateState(arrivalMicros, expectedCount, partitionCount, monotonicMicros.getAsLong());
+        }
+        return stability;
     }
 
     /** Returns every node that has an assignment, or has sent a heartbeat and is not a stateless node that left long ago. */
@@ -235,6 +255,9 @@ public final class NodeRegistry {
             return ReplicaHealth.CAUGHT_UP;
         }
         boolean isLoaded = node.loadedReplicas.containsKey(replica);
+        if (node.report.getLoadingPartitionsList().contains(replica.partition())) {
+            node.behindSinceMicros.remove(replica);
+        }
         if (node.measureBehindMicros(replica, nowMicros)
                 > replicaTimeoutMicros * (isLoaded ? 1 : LOADING_TIMEOUT_FACTOR)) {
             return ReplicaHealth.LAGGING;

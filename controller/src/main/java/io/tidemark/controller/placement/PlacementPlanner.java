@@ -112,6 +112,9 @@ public final class PlacementPlanner {
                 layout.setLeaving(revocable.getFirst(), false);
                 continue;
             }
+            if (awaitsDeadReplica(partition)) {
+                return;
+            }
             int liveCount = listReplicas(partition, replica -> replica.health != ReplicaHealth.DEAD)
                     .size();
             int workingCount = listReplicas(
@@ -128,6 +131,15 @@ public final class PlacementPlanner {
             }
             layout.addReplica(partition, spare);
         }
+    }
+
+    /** After the loss of many readers, only a partition without any replica gets one, and not while they are returning. */
+    private boolean awaitsDeadReplica(int partition) {
+        LaneStability stability = layout.getStability();
+        List<Replica> replicas = layout.getReplicas(partition);
+        return stability.awaitsAbsentReaders()
+                && replicas.stream().anyMatch(replica -> replica.health == ReplicaHealth.DEAD)
+                && (stability.areReadersArriving() || replicas.stream().anyMatch(Replica::isStaying));
     }
 
     /** Loading takes CPU from a host's queries, so a partition that has only lost redundancy waits for its turn. */

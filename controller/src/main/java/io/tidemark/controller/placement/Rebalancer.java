@@ -43,7 +43,9 @@ final class Rebalancer {
     }
 
     static void startMoves(ReplicaLayout layout) {
-        if (layout.getDestinations().isEmpty() || layout.hasRecoveringHost()) {
+        if (layout.getDestinations().isEmpty()
+                || layout.hasRecoveringHost()
+                || layout.getStability().awaitsAbsentReaders()) {
             return;
         }
         Rebalancer rebalancer = new Rebalancer(layout);
@@ -128,7 +130,7 @@ final class Rebalancer {
     }
 
     private boolean startSingleMove(Replica replica, double lowestLoad) {
-        double highestUsefulLoad = replica.host.load - layout.getWeight(replica.partition) - tolerance;
+        double highestUsefulLoad = layout.computeSourceLoad(replica) - layout.getWeight(replica.partition) - tolerance;
         boolean sharesZone = zoneCount > 1 && layout.countZonePeers(replica.partition, replica.host, replica) > 0;
         // The search is the planner's main cost, and a balanced cluster needs none.
         Host destination = sharesZone || lowestLoad < highestUsefulLoad
@@ -149,11 +151,11 @@ final class Rebalancer {
         double bestScore = 0;
         List<Replica> bestPair = List.of();
         for (Host host : layout.getDestinations()) {
-            double loadDifference = busiest.load - host.load;
-            if (loadDifference <= 2 * Math.max(tolerance, bestScore)) {
+            if (busiest.load - host.load <= 2 * Math.max(tolerance, bestScore)) {
                 continue;
             }
             for (Replica heavy : busiest.replicas.values()) {
+                double loadDifference = layout.computeSourceLoad(heavy) - host.load;
                 for (Replica light : host.replicas.values()) {
                     double weightDifference = layout.getWeight(heavy.partition) - layout.getWeight(light.partition);
                     double gain = Math.min(weightDifference, loadDifference - weightDifference);

@@ -6,6 +6,7 @@ import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.controller.proto.Chain;
 import io.tidemark.controller.proto.Placement;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -20,9 +21,11 @@ final class ReplicaLayout {
     private final Role role;
     private final double[] weights;
     private final NodeRegistry registry;
+    private final LaneStability stability;
     private final Map<String, Host> hostsByName = new TreeMap<>();
     private final List<Host> destinations = new ArrayList<>();
     private final List<List<Replica>> replicasByPartition = new ArrayList<>();
+    private final BitSet vacantPartitions = new BitSet();
 
     static final class Host {
         final Map<Integer, Replica> replicas = new TreeMap<>();
@@ -74,6 +77,15 @@ final class ReplicaLayout {
                 }
             }
         }
+        long expectedCount =
+                current.getChainsOrDefault(role.getWireName(), Chain.getDefaultInstance()).getRunsList().stream()
+                        .filter(run -> !drainingNodes.contains(run.getNodeName()))
+                        .count();
+        stability = registry.assessStability(role, (int) expectedCount, weights.length);
+        if (hostsByName.isEmpty() && stability.areReadersArriving()) {
+            // The readers of a new cluster get their first replicas together.
+            return;
+        }
         for (NodeInfo node : registry.listLiveNodes(role)) {
             Host host = updateHost(node, drainingNodes);
             host.isAlive = true;
@@ -84,6 +96,10 @@ final class ReplicaLayout {
                 destinations.add(host);
             }
         }
+    }
+
+    LaneStability getStability() {
+        return stability;
     }
 
     /** Returns the hosts that may receive replicas. */
@@ -124,6 +140,28 @@ final class ReplicaLayout {
             return weights.length;
         }
         return ChainRuns.computeDistance(host.run, partition, weights.length);
+    }
+
+    void addVacantRun(Chain.RunOrBuilder run) {
+        ChainRuns.streamPartitions(run, weights.length).forEach(vacantPartitions::set);
+    }
+
+    /**
+     * Returns the load that can justify a move of {@code replica}. A host holds a vacant run's replicas only until that run
+     * has a new owner, so they must not displace those of its own run, which would never move back.
+     */
+    double computeSourceLoad(Replica replica) {
+        Host host = replica.host;
+        if (vacantPartitions.isEmpty() || computeRunDistance(replica.partition, host) > 0) {
+            return host.load;
+        }
+        return host.load
+                - host.replicas.values().stream()
+                        .filter(other -> !other.isLeaving
+                                && vacantPartitions.get(other.partition)
+                                && computeRunDistance(other.partition, host) > 0)
+                        .mapToDouble(other -> weights[other.partition])
+                        .sum();
     }
 
     double getWeight(int partition) {

@@ -79,6 +79,23 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void loadingReplicaIsReplacedOnlyWithoutProgress() {
+        loadingNodes.add("a");
+        startReaders("a", "b", "c");
+        healthReports.put(
+                "a",
+                NodeReport.newBuilder()
+                        .addAllLoadingPartitions(placement.getAssignments(0).getPartitionsList()));
+        assertNoMoves(900);
+
+        healthReports.clear();
+        assertNoMoves(299);
+        runSeconds(5);
+
+        assertThat(countPartitions()).isEqualTo(Map.of("b", 24, "c", 24));
+    }
+
+    @Test
     void laggingReplicaIsReplacedAfterReplicaTimeout() {
         startReaders("a", "b", "c");
         laggingNodes.add("a");

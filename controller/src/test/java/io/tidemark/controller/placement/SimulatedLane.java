@@ -2,6 +2,7 @@ package io.tidemark.controller.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.NodeReport;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -35,6 +37,12 @@ final class SimulatedLane {
     int loadSeconds = 20;
     int downloadCount;
     int peakLoadingCount;
+    int placementCount;
+    /** The partition of each replica that was assigned. */
+    final List<Integer> assignedPartitions = new ArrayList<>();
+    /** These readers keep their replicas, but send no heartbeat. */
+    final Set<String> disconnectedNames = new HashSet<>();
+
     int peakHostReplicaCount;
 
     private final Map<String, Reader> readers = new TreeMap<>();
@@ -86,6 +94,8 @@ final class SimulatedLane {
     }
 
     void resetCounters() {
+        placementCount = 0;
+        assignedPartitions.clear();
         downloadCount = 0;
         peakLoadingCount = 0;
         peakHostReplicaCount = 0;
@@ -110,9 +120,14 @@ final class SimulatedLane {
         nowMicros += ROUND_MICROS;
         for (Reader reader : readers.values()) {
             downloadCount += Collections.frequency(reader.loadEndMicros().values(), nowMicros);
+            if (disconnectedNames.contains(reader.node().getName())) {
+                continue;
+            }
             registry.recordHeartbeat(
                     NodeReport.newBuilder()
                             .setNode(reader.node())
+                            .addAllLoadingPartitions(
+                                    Sets.difference(reader.loadEndMicros().keySet(), Set.copyOf(listLoaded(reader))))
                             .addProgress(PartitionProgress.newBuilder()
                                     .setLane(Lane.KEYWORD)
                                     .addAllPartitions(listLoaded(reader))
@@ -126,8 +141,16 @@ final class SimulatedLane {
                         .addSegments(SegmentInfo.newBuilder().setRowCount(rowCount))
                         .build())
                 .toList();
+        Placement previous = placement;
+        Map<String, List<Integer>> previousPartitions = getPartitionsByReader();
         placement = PlacementPlanner.planPlacement(placement, manifests, topology.build(), registry);
         Map<String, List<Integer>> partitionsByReader = getPartitionsByReader();
+        placementCount += placement.equals(previous) ? 0 : 1;
+        partitionsByReader.forEach((name, partitions) -> partitions.stream()
+                .filter(partition ->
+                        !previousPartitions.getOrDefault(name, List.of()).contains(partition))
+                .forEach(assignedPartitions::add));
+
         int loadingCount = 0;
         for (Reader reader : readers.values()) {
             List<Integer> partitions =

@@ -46,6 +46,10 @@ final class InstallationProgress {
                 isStalled && (isBlocked || (firstFailureNanos.isPresent() && lastFailureNanos - expiryNanos >= 0));
     }
 
+    synchronized boolean isProgressing() {
+        return isPending && !isStalled;
+    }
+
     /** Returns false for a long download that has resumed after a failure. */
     synchronized boolean isStallOngoing() {
         return isStallOngoing;

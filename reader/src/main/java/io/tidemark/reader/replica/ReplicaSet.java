@@ -121,6 +121,8 @@ public final class ReplicaSet {
                 report.addBacklog(PartitionBacklog.newBuilder()
                         .setPartition(replica.getPartition())
                         .setDeltaRowCount(replica.getIndex().countDeltaOperations()));
+            } else if (replica.getInstallation().isProgressing()) {
+                report.addLoadingPartitions(replica.getPartition());
             }
             if (replica.needsReplacement(overloadedPartitions.contains(replica.getPartition()))) {
                 report.addStalledPartitions(replica.getPartition());

@@ -11,8 +11,10 @@ class InstallationProgressTest {
     void slowInstallationStallsOnlyWithoutActivity() {
         progress.recordStart(1, 0);
         progress.detectStall(100, 90);
+        assertThat(progress.isProgressing()).isTrue();
         assertThat(progress.needsReplacement(2, true)).isFalse();
         progress.detectStall(100, 101);
+        assertThat(progress.isProgressing()).isFalse();
         assertThat(progress.needsReplacement(2, false)).isTrue();
         progress.recordEnd();
         progress.detectStall(100, 200);

@@ -1,0 +1,66 @@
+package io.tidemark.controller.placement;
+
+import java.util.OptionalLong;
+
+/**
+ * Recognizes that many readers of one lane are starting or are absent, so that the planner waits for them instead of moving
+ * their replicas to the others. See {@code journal/placement-waits-for-readers.md}.
+ */
+final class LaneStability {
+    /** A placement on the first reader alone wastes more downloads, the more partitions there are. */
+    private static final long QUIET_MICROS_PER_PARTITION = 20_000;
+    /** In units of the replica timeout. Bounds both a wave of arrivals and the wait for absent readers. */
+    private static final int MAX_WAIT_FACTOR = 30;
+    /** Fewer readers are replaced at once, whatever their share of the lane. */
+    private static final int MIN_OUTAGE_READER_COUNT = 4;
+
+    private final long replicaTimeoutMicros;
+    private boolean areReadersArriving;
+
+    private OptionalLong outageStartMicros = OptionalLong.empty();
+    private boolean awaitsAbsentReaders;
+
+    LaneStability(long replicaTimeoutMicros) {
+        this.replicaTimeoutMicros = replicaTimeoutMicros;
+    }
+
+    /**
+     * @param arrivalMicros when each live reader started or returned, ascending
+     * @param expectedCount the number of readers that the lane was planned for
+     */
+    void updateState(long[] arrivalMicros, int expectedCount, int partitionCount, long nowMicros) {
+        areReadersArriving = isWaveInProgress(arrivalMicros, partitionCount, nowMicros);
+        int absentCount = expectedCount - arrivalMicros.length;
+        if (absentCount >= MIN_OUTAGE_READER_COUNT && absentCount > ChainPlanner.MAX_VACANT_FRACTION * expectedCount) {
+            outageStartMicros = OptionalLong.of(outageStartMicros.orElse(nowMicros));
+        } else if (!areReadersArriving) {
+            outageStartMicros = OptionalLong.empty();
+        }
+        awaitsAbsentReaders = outageStartMicros.isPresent()
+                && nowMicros - outageStartMicros.getAsLong() < MAX_WAIT_FACTOR * replicaTimeoutMicros;
+    }
+
+    /** A wave ends after a time without arrivals that grows with its duration, up to the replica timeout. */
+    private boolean isWaveInProgress(long[] arrivalMicros, int partitionCount, long nowMicros) {
+        long startMicros = 0;
+        long endMicros = Long.MIN_VALUE;
+        for (long micros : arrivalMicros) {
+            if (micros >= endMicros) {
+                startMicros = micros;
+            }
+            long quietMicros =
+                    Math.min(replicaTimeoutMicros, QUIET_MICROS_PER_PARTITION * partitionCount + micros - startMicros);
+            endMicros = Math.min(micros + quietMicros, startMicros + MAX_WAIT_FACTOR * replicaTimeoutMicros);
+        }
+        return nowMicros < endMicros;
+    }
+
+    boolean areReadersArriving() {
+        return areReadersArriving;
+    }
+
+    /** Returns true from the loss of many readers until they or others have arrived, or the wait has timed out. */
+    boolean awaitsAbsentReaders() {
+        return awaitsAbsentReaders;
+    }
+}

@@ -11,7 +11,7 @@ replies exceeded the stream's 4 MiB, the leader closed it, and the reconnected c
 
 The cause is not the feed: a client could request any number of large replies at once, and `GET /v1/status` could do the same. So
 `ClientProtocol` keeps one request of each large kind in flight, also after a reconnection, and a page of cuts ends at 512 KiB.
-AFTER
+The same load then cost no search, in one run on real processes.
 
 | Option, not built | Why not |
 |---|---|

@@ -2,10 +2,7 @@ package io.tidemark.query.route;
 
 import java.time.Duration;
 
-/**
- * How late the mergers' state messages have recently been. Saturated brokers are all late, and replacing them would add
- * messages when they can least be afforded, so the timeouts for silence grow with the lateness. Thread-safe.
- */
+/** How late one merger's state messages have recently been. Thread-safe. */
 final class HeartbeatJitter {
     private static final long MAX_EXTENSION_NANOS = 10 * ProgressRelay.INTERVAL_NANOS;
     private static final int LATENESS_FACTOR = 3;

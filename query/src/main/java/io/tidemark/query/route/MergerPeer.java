@@ -16,18 +16,23 @@ final class MergerPeer extends Peer {
     private volatile boolean canMerge;
     private volatile long lastStateNanos;
 
-    MergerPeer(NodeInfo node, Link.Factory links, Scheduler scheduler, ReaderPool readers, HeartbeatJitter jitter) {
+    MergerPeer(NodeInfo node, Link.Factory links, Scheduler scheduler, ReaderPool readers) {
         super(node, Role.BROKER, links, scheduler);
         this.readers = readers;
-        this.jitter = jitter;
+        jitter = new HeartbeatJitter(scheduler.readNanos());
     }
 
-    boolean isUsable(long nowNanos) {
-        return canMerge
-                && !isSuspected()
-                && !isDeliveryStalled()
-                && getSilenceNanos(nowNanos)
-                        < ProgressRelay.RELAY_TIMEOUT_NANOS + jitter.getTimeoutExtensionNanos(nowNanos);
+    HeartbeatJitter getJitter() {
+        return jitter;
+    }
+
+    /** Returns true if the merger's last state says that it accepts batches and reaches its readers. */
+    boolean canMerge() {
+        return canMerge;
+    }
+
+    boolean isHealthy() {
+        return canMerge && !isSuspected() && !isDeliveryStalled();
     }
 
     @Override

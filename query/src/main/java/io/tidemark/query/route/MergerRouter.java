@@ -1,6 +1,10 @@
 package io.tidemark.query.route;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.proto.Assignment;
@@ -12,19 +16,22 @@ import io.tidemark.query.stream.BatchTarget;
 import io.tidemark.query.stream.Link;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Routes a root's batches to mergers. The partitions are divided into contiguous ranges, and range i belongs to the first usable
- * broker from the i-th on, by name. Mergers keep no state, so brokers that disagree about an owner lose only batch size.
+ * Routes a root's batches to mergers. The partitions are divided into contiguous ranges, and range i belongs to the i-th broker by
+ * name. If that one is unusable, rendezvous hashing spreads the slices of its range over the others.
+ * Mergers keep no state, so brokers that disagree about an owner lose only batch size.
  */
 public final class MergerRouter implements Router {
     private static final long HEDGE_DELAY_NANOS = 3 * ProgressRelay.INTERVAL_NANOS;
+    /** More slices would spread a range more evenly, but split more readers' partitions between two mergers. */
+    private static final int SLICES_PER_RANGE = 4;
 
     private final String brokerName;
     private final int readersPerMerger;
@@ -32,7 +39,6 @@ public final class MergerRouter implements Router {
     private final BatchTarget localMerger;
     private final Link.Factory links;
     private final Scheduler scheduler;
-    private final HeartbeatJitter jitter;
 
     // Guarded by this.
     private final Map<NodeInfo, MergerPeer> peers = new LinkedHashMap<>();
@@ -52,7 +58,6 @@ public final class MergerRouter implements Router {
         this.localMerger = localMerger;
         this.links = links;
         this.scheduler = scheduler;
-        jitter = new HeartbeatJitter(scheduler.readNanos());
         brokers = List.of(localMerger);
     }
 
@@ -68,15 +73,34 @@ public final class MergerRouter implements Router {
         removed.clear();
         Map<String, BatchTarget> brokersByName = new TreeMap<>(Map.of(brokerName, localMerger));
         for (NodeInfo node : nodes) {
-            MergerPeer peer = peers.computeIfAbsent(node, _ -> new MergerPeer(node, links, scheduler, readers, jitter));
+            MergerPeer peer = peers.computeIfAbsent(node, _ -> new MergerPeer(node, links, scheduler, readers));
             peer.getLink().openStream();
             brokersByName.put(node.getName(), peer);
         }
         brokers = List.copyOf(brokersByName.values());
     }
 
-    HeartbeatJitter getJitter() {
-        return jitter;
+    /**
+     * Saturated brokers are all late, and replacing them would add messages when they can least be afforded, so the timeouts for
+     * silence grow with the median lateness. One late merger delays the replacement of no other.
+     */
+    long computeTimeoutExtensionNanos(long nowNanos) {
+        long[] extensionsNanos = Streams.stream(Iterables.filter(brokers, MergerPeer.class))
+                .filter(MergerPeer::canMerge)
+                .mapToLong(peer -> peer.getJitter().getTimeoutExtensionNanos(nowNanos))
+                .sorted()
+                .toArray();
+        return extensionsNanos.length == 0 ? 0 : extensionsNanos[(extensionsNanos.length - 1) / 2];
+    }
+
+    private boolean isSilent(MergerPeer peer, long timeoutNanos, long nowNanos) {
+        long excessNanos = peer.getSilenceNanos(nowNanos) - timeoutNanos;
+        return excessNanos >= 0 && excessNanos >= computeTimeoutExtensionNanos(nowNanos);
+    }
+
+    private boolean isUsable(BatchTarget broker, long nowNanos) {
+        return !(broker instanceof MergerPeer peer)
+                || (peer.isHealthy() && !isSilent(peer, ProgressRelay.RELAY_TIMEOUT_NANOS, nowNanos));
     }
 
     public int countRanges() {
@@ -108,33 +132,38 @@ public final class MergerRouter implements Router {
 
     private Map<BatchTarget, BitSet> splitPartitions(BitSet partitions, Predicate<BatchTarget> isAllowed) {
         Map<BatchTarget, BitSet> partitionsByOwner = new LinkedHashMap<>();
-        int rangeCount = countRanges();
+        List<BatchTarget> current = brokers;
+        long nowNanos = scheduler.readNanos();
+        BitSet usableIndexes = new BitSet();
+        for (int index = 0; index < current.size(); index++) {
+            usableIndexes.set(index, isAllowed.test(current.get(index)) && isUsable(current.get(index), nowNanos));
+        }
+        if (usableIndexes.isEmpty()) {
+            return Map.of();
+        }
+        int sliceCount = SLICES_PER_RANGE * countRanges();
         int partitionCount = readers.getPartitionCount();
-        for (int range = 0; range < rangeCount; range++) {
+        for (int slice = 0; slice < sliceCount; slice++) {
             BitSet subset = new BitSet();
-            subset.set(range * partitionCount / rangeCount, (range + 1) * partitionCount / rangeCount);
+            subset.set(slice * partitionCount / sliceCount, (slice + 1) * partitionCount / sliceCount);
             subset.and(partitions);
             if (!subset.isEmpty()) {
-                BatchTarget owner = findOwner(range, isAllowed);
-                if (owner == null) {
-                    return Map.of();
-                }
+                BatchTarget owner = current.get(findOwnerIndex(slice, usableIndexes));
                 partitionsByOwner.computeIfAbsent(owner, _ -> new BitSet()).or(subset);
             }
         }
         return partitionsByOwner;
     }
 
-    private @Nullable BatchTarget findOwner(int range, Predicate<BatchTarget> isAllowed) {
-        List<BatchTarget> current = brokers;
-        long nowNanos = scheduler.readNanos();
-        for (int i = 0; i < current.size(); i++) {
-            BatchTarget broker = current.get((range + i) % current.size());
-            if (isAllowed.test(broker) && (!(broker instanceof MergerPeer peer) || peer.isUsable(nowNanos))) {
-                return broker;
-            }
+    private static int findOwnerIndex(int slice, BitSet usableIndexes) {
+        if (usableIndexes.get(slice / SLICES_PER_RANGE)) {
+            return slice / SLICES_PER_RANGE;
         }
-        return null;
+        HashFunction hash = Hashing.murmur3_32_fixed(slice);
+        return usableIndexes.stream()
+                .boxed()
+                .max(Comparator.comparingInt(index -> hash.hashInt(index).asInt()))
+                .orElseThrow();
     }
 
     @Override
@@ -149,8 +178,7 @@ public final class MergerRouter implements Router {
         if (!(slow instanceof MergerPeer peer)) {
             return List.of();
         }
-        long nowNanos = scheduler.readNanos();
-        if (peer.getSilenceNanos(nowNanos) >= HEDGE_DELAY_NANOS + jitter.getTimeoutExtensionNanos(nowNanos)) {
+        if (isSilent(peer, HEDGE_DELAY_NANOS, scheduler.readNanos())) {
             peer.markSuspected();
             recordFailover(scope.lane());
             return chooseRoutes(scope, isAllowed);

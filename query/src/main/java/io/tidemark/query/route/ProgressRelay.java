@@ -35,7 +35,7 @@ public record ProgressRelay(ReaderPool readers, MergerRouter mergers) {
         if (ownReaders.size() > MAX_UNPACED_READER_COUNT) {
             intervalMs = Math.max(intervalMs, ownReaders.size() * 1000 / PROGRESS_MESSAGES_PER_SECOND);
         }
-        long timeoutNanos = RELAY_TIMEOUT_NANOS + mergers.getJitter().getTimeoutExtensionNanos(nowNanos);
+        long timeoutNanos = RELAY_TIMEOUT_NANOS + mergers.computeTimeoutExtensionNanos(nowNanos);
         for (ReaderPeer reader : readers.getReaders()) {
             boolean isSubscribed = ownReaders.contains(reader) || nowNanos - reader.getLastRelayNanos() >= timeoutNanos;
             reader.setProgressInterval(isSubscribed ? intervalMs : ReaderPeer.UNSUBSCRIBED);

@@ -4,13 +4,17 @@ import static io.tidemark.query.tree.SimulatedCluster.BROKER_COUNT;
 import static io.tidemark.query.tree.SimulatedCluster.PARTITION_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.tidemark.api.proto.Lane;
 import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,11 +30,71 @@ class QueryTreeTrafficTest {
         SimulatedBroker lost = cluster.listBrokers().get(3);
         cluster.network.killProcess(lost);
         cluster.clock.advanceTime(300);
-        checkSubscriptions(partition -> partition / 20 == 3 ? 4 : partition / 20);
+        // Reader i holds the partitions i and i + 1, so the first of each slice of 5 reports only to that slice's new
+        // merger.
+        List<Integer> newMergerIndexes =
+                IntStream.of(60, 65, 70, 75).mapToObj(this::findMergerIndex).toList();
+        assertThat(newMergerIndexes).doesNotContain(3);
+        checkSubscriptions(
+                partition -> partition / 20 == 3 ? newMergerIndexes.get(partition % 20 / 5) : partition / 20);
 
         cluster.restartProcess(lost);
         cluster.clock.advanceTime(1_000);
         checkSubscriptions(partition -> partition * BROKER_COUNT / PARTITION_COUNT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1.6", "3,2.5"})
+    void lostMergersRangesSpreadOverSeveralBrokers(int lostCount, double maxLoadRatio) {
+        double healthyReaderCount = countReadersOfBusiestBroker();
+        cluster.listBrokers().subList(3, 3 + lostCount).forEach(cluster.network::killProcess);
+        cluster.clock.advanceTime(500);
+
+        double ratio = countReadersOfBusiestBroker() / healthyReaderCount;
+        assertThat(ratio).isLessThan(maxLoadRatio);
+    }
+
+    private double countReadersOfBusiestBroker() {
+        cluster.listReaders().forEach(reader -> reader.sentMessageCounts.clear());
+        cluster.clock.advanceTime(500);
+        Multiset<String> readerCounts = HashMultiset.create();
+        cluster.listReaders().forEach(reader -> readerCounts.addAll(reader.sentMessageCounts.elementSet()));
+        return readerCounts.entrySet().stream()
+                .mapToInt(Multiset.Entry::getCount)
+                .max()
+                .orElseThrow();
+    }
+
+    @Test
+    void onePausedMergerDoesNotDelayTheFailoverOfTheNext() {
+        SimulatedBroker root = cluster.listBrokers().getFirst();
+        for (SimulatedBroker merger : cluster.listBrokers().subList(1, 6)) {
+            merger.setPaused(true);
+            for (int index = 0; index < 10; index++) {
+                root.startRead(Lane.VECTOR);
+                cluster.clock.advanceTime(20);
+            }
+            merger.setPaused(false);
+            cluster.clock.advanceTime(300);
+        }
+
+        assertThat(root.latenciesMs).hasSize(50).allMatch(latencyMs -> latencyMs < 150);
+    }
+
+    @Test
+    void latenessOfAllMergersDelaysAFailover() {
+        SimulatedBroker root = cluster.listBrokers().getFirst();
+        List<SimulatedBroker> mergers = cluster.listBrokers().subList(1, BROKER_COUNT);
+        mergers.forEach(merger -> merger.setPaused(true));
+        cluster.clock.advanceTime(150);
+        mergers.forEach(merger -> merger.setPaused(false));
+        cluster.clock.advanceTime(100);
+
+        mergers.getFirst().setPaused(true);
+        root.startRead(Lane.VECTOR);
+        cluster.clock.advanceTime(400);
+
+        assertThat(root.latenciesMs).singleElement().matches(latencyMs -> latencyMs > 150);
     }
 
     @Test
@@ -43,6 +107,14 @@ class QueryTreeTrafficTest {
         cluster.clock.advanceTime(500);
 
         assertThat(neighbour.sentMessageCounts.elementSet()).containsExactly("broker-2");
+    }
+
+    private int findMergerIndex(int readerIndex) {
+        SimulatedReader reader = cluster.listReaders().get(readerIndex);
+        reader.sentMessageCounts.clear();
+        cluster.clock.advanceTime(100);
+        return Lists.transform(cluster.listBrokers(), broker -> broker.name)
+                .indexOf(Iterables.getOnlyElement(reader.sentMessageCounts.elementSet()));
     }
 
     private void checkSubscriptions(IntUnaryOperator mergerIndexByPartition) {

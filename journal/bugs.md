@@ -185,6 +185,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [failed_vote_stops_candidate](failed-vote-stops-candidate.md) | `FullDiskRecoveryTest` |
 | [feed_polls_close_uploads](feed-polls-close-uploads.md) | `FeedPageBudgetTest` |
 | [feed_reads_close_controller_stream](bounded-controller-streams.md) | `LargeReplyTest` |
+| [feed_crosses_recover](publish-at-one-timestamp.md) | `CollectionReplacementTest` |
 | [fetch_burst_delays_other_collections](fetch-burst-delays-other-collections.md) | `FetchBurstTest`, `InboundStreamTest` |
 | [full_disk_empties_raft_meta](full-disk-empties-raft-meta.md) | `TermFileTest` |
 | [full_log_node_never_rejoins](full-log-node-never-rejoins.md) | `FullDiskRecoveryTest` |

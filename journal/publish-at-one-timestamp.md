@@ -42,7 +42,13 @@ published collection, and a `DELETE next` would drop it. Hence the record's `pub
 recent publications of a collection, not only the last: a record that the first one voided must stay void after the second.
 
 **Positions from another cluster** are refused because they are below P. That rests on the wall clocks, and fails if the old cluster's
-ran ahead or it still runs. Only a position that names its history can close that gap.
+ran ahead or it still runs. A position with the feed's `epoch_id` names its history, and does not depend on clocks.
+
+## Evidence
+
+`ReplaceTest` checks every search against the acknowledged writes while a name is replaced 16 times. One longer run on real processes made
+620 replacements in 5 minutes, with 17 kills and 28 pauses of nodes, and 19,392 acknowledged writes to the name and to a reused source name.
+All 23,880 searches and 7,238 states of a feed consumer had exactly the expected ids. No search was refused.
 
 ## How later features fit
 

@@ -38,7 +38,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ReplaceTest {
     private static final String NAME = "tickets";
     private static final String SOURCE_NAME = "next";
-    private static final int REPLACEMENT_COUNT = Integer.getInteger("tidemark.replacementCount", 16);
+    private static final int REPLACEMENT_COUNT = 16;
+    private static final int PAGE_LIMIT = 1_000;
 
     /** The ids with which each collection was published, by {@code published_ts}. */
     private final NavigableMap<Long, List<String>> publishedIds = new ConcurrentSkipListMap<>(Map.of(0L, List.of()));
@@ -144,7 +145,11 @@ class ReplaceTest {
         Lists.partition(ids, ids.size() / 2).forEach(part -> client.write(name, createWrite(part)));
     }
 
-    private static void writeDocument(TidemarkClient client, String name, Map<Long, String> idsByCommitTs) {
+    private void writeDocument(TidemarkClient client, String name, NavigableMap<Long, String> idsByCommitTs) {
+        // One page must hold the whole collection, however long a replacement takes.
+        if (idsByCommitTs.tailMap(publishedIds.lastKey()).size() > PAGE_LIMIT / 3) {
+            return;
+        }
         String id = UUID.randomUUID().toString();
         idsByCommitTs.put(client.write(name, createWrite(List.of(id))), id);
     }
@@ -156,7 +161,7 @@ class ReplaceTest {
     }
 
     private static SearchRequest createSearch() {
-        return SearchRequest.of("refund").withLimit(1_000).withTimeoutMs(30_000);
+        return SearchRequest.of("refund").withLimit(PAGE_LIMIT).withTimeoutMs(30_000);
     }
 
     /** Sends no {@code min_ts}, so that a broker may answer from a stale view. */

@@ -54,6 +54,7 @@ public final class NodeContext implements AutoCloseable {
     private final MutableHandlerRegistry services = new MutableHandlerRegistry();
     private final RpcNamespace namespace = new RpcNamespace(null);
     private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
+    private final Map<String, ReconnectBackoff> backoffs = new ConcurrentHashMap<>();
     private final Server server;
     private volatile @Nullable ClusterId confirmedClusterId;
 
@@ -118,12 +119,17 @@ public final class NodeContext implements AutoCloseable {
         services.addService(service);
     }
 
-    /** Returns the shared channel to {@code host:port}. Call it again for each retry: that skips gRPC's backoff. */
+    /** Returns the shared channel to {@code host:port}. Call it again for each retry: that shortens gRPC's backoff. */
     public ManagedChannel getChannel(String address) {
         ManagedChannel channel = channels.computeIfAbsent(
                 address,
                 key -> configureChannel(key, credentials).intercept(namespace).build());
-        if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+        ReconnectBackoff backoff = backoffs.computeIfAbsent(address, _ -> new ReconnectBackoff());
+        ConnectivityState state = channel.getState(false);
+        if (state == ConnectivityState.READY || state == ConnectivityState.IDLE) {
+            // A channel is idle after it has lost a connection.
+            backoff.recordConnection();
+        } else if (state == ConnectivityState.TRANSIENT_FAILURE && backoff.tryReset(System.nanoTime())) {
             channel.resetConnectBackoff();
         }
         return channel;

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class ClusterHandshake {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterHandshake.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final long MIN_POLL_INTERVAL_MS = 50;
+    private static final long MAX_POLL_INTERVAL_MS = 1_000;
     /** A node whose {@code --controllers} have all been replaced starts after this time. */
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -118,7 +120,7 @@ public final class ClusterHandshake {
                         Maps.transformValues(
                                 replies, reply -> reply.getHasControllerState() ? reply.getClusterId() : "none"));
             }
-            Thread.sleep(POLL_INTERVAL);
+            sleepBeforePoll();
         }
     }
 
@@ -133,11 +135,17 @@ public final class ClusterHandshake {
                         context.bindCluster(chosenId);
                     }
                 }
-                Thread.sleep(POLL_INTERVAL);
+                sleepBeforePoll();
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** The interval is a twentieth of the wait so far, with jitter, because hundreds of nodes may wait for one leader. */
+    private void sleepBeforePoll() throws InterruptedException {
+        long intervalMs = Math.clamp(stopwatch.elapsed().toMillis() / 20, MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS);
+        Thread.sleep(intervalMs / 2 + ThreadLocalRandom.current().nextLong(intervalMs));
     }
 
     private boolean isOverdue() {

@@ -88,6 +88,11 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
         return client;
     }
 
+    /** Completes with the address of another live process that has this node's name. This node must then stop. */
+    public CompletableFuture<String> awaitNameConflict() {
+        return protocol.awaitNameConflict();
+    }
+
     @Override
     public ClusterView getView() {
         return protocol.getView();

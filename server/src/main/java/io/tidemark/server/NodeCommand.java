@@ -1,6 +1,5 @@
 package io.tidemark.server;
 
-import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.broker.Broker;
@@ -26,6 +25,7 @@ import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,9 +121,9 @@ public final class NodeCommand implements Callable<Integer> {
                     ProcessHandle.current().pid());
             HeapPreToucher.start();
             HeapTrimmer.start();
-            startRoles(new NodeContext(config, credentials));
+            RunningRoles running = startRoles(new NodeContext(config, credentials));
             LOG.info("{} {} {} at {}", config.name(), RUNNING_MESSAGE, roleNames, config.getAddress());
-            Thread.currentThread().join();
+            stopAtNameConflict(config, running);
         }
         return 0;
     }
@@ -154,7 +154,10 @@ public final class NodeCommand implements Callable<Integer> {
                 Settings.parseOverrides(settings));
     }
 
-    private static void startRoles(NodeContext context) throws Exception {
+    /** @param cacheWriters the roles that store documents in caches */
+    private record RunningRoles(RemoteControllerClient controller, List<AutoCloseable> cacheWriters) {}
+
+    private static RunningRoles startRoles(NodeContext context) throws Exception {
         Set<Role> roles = context.getConfig().roles();
         UnusedLogFiles.checkAbsent(context.getConfig().dataDirectory(), roles);
         ClusterHandshake handshake = ClusterHandshake.chooseCluster(context);
@@ -164,7 +167,7 @@ public final class NodeCommand implements Callable<Integer> {
         if (roles.contains(Role.CONTROLLER)) {
             ControllerServer.start(context, raftHost);
         }
-        ControllerClient controller = RemoteControllerClient.connect(context);
+        RemoteControllerClient controller = RemoteControllerClient.connect(context);
         controller.addReportContributor(raftHost::addReports);
         handshake.confirmCluster(controller);
         RollbackGuard rollbackGuard = new RollbackGuard(context.getConfig(), controller);
@@ -176,6 +179,7 @@ public final class NodeCommand implements Callable<Integer> {
             LogServer.start(context, raftHost, controller);
         }
         LogClient log = new RemoteLogClient(context, controller);
+        List<AutoCloseable> cacheWriters = new ArrayList<>();
         if (isReader(roles)) {
             ReaderServer reader = ReaderServer.start(
                     context,
@@ -183,6 +187,7 @@ public final class NodeCommand implements Callable<Integer> {
                     log,
                     storeOwnership.openForReading(STORE_CHECK_TIMEOUT, NodeCommand::haltProcess));
             Runtime.getRuntime().addShutdownHook(new Thread(reader::drainCalls));
+            cacheWriters.add(reader);
         }
         if (roles.contains(Role.BROKER)) {
             Broker broker = Broker.start(context, controller, log);
@@ -194,7 +199,23 @@ public final class NodeCommand implements Callable<Integer> {
         // Last, because only this role waits for the object store.
         if (roles.contains(Role.INDEXER)) {
             ObjectStore store = storeOwnership.openForWriting();
-            Indexer.start(context, controller, log, store);
+            cacheWriters.add(Indexer.start(context, controller, log, store));
+        }
+        return new RunningRoles(controller, cacheWriters);
+    }
+
+    /** Blocks for the life of a node with a unique name. Erasures track caches by name, so none would cover a duplicate's. */
+    private static void stopAtNameConflict(NodeConfig config, RunningRoles running) {
+        try {
+            String ownerAddress = running.controller().awaitNameConflict().join();
+            for (AutoCloseable role : running.cacheWriters()) {
+                role.close();
+            }
+            UnusedCaches.deleteCaches(config.dataDirectory(), Set.of());
+            haltProcess(new IdentityException("--name " + config.name() + " belongs to the running node at "
+                    + ownerAddress + "; give each node its own name"));
+        } catch (Exception failure) {
+            haltProcess(failure);
         }
     }
 

@@ -31,7 +31,7 @@ final class UnusedCaches {
                 continue;
             }
             for (Path directory : listPartitionDirectories(roleDirectory)) {
-                LOG.info("Deleting {}, because this node does not have the role {}", directory, role.getWireName());
+                LOG.info("Deleting {}, because this node does not run the role {}", directory, role.getWireName());
                 MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
             }
         }

@@ -61,6 +61,7 @@ public final class ClientProtocol {
     private final Map<Request.KindCase, Deque<PendingRequest>> queuesByKind = new EnumMap<>(Request.KindCase.class);
 
     private final Map<Integer, ShardReport> latestShardReports = new TreeMap<>();
+    private final CompletableFuture<String> nameOwnerAddress = new CompletableFuture<>();
     private volatile @Nullable LocalView view;
     private volatile GroupMembership controllerMembership = GroupMembership.getDefaultInstance();
     private @Nullable MemberStream leader;
@@ -99,6 +100,11 @@ public final class ClientProtocol {
     /** Returns the latest membership that any controller node has announced. Thread-safe. */
     public GroupMembership getControllerMembership() {
         return controllerMembership;
+    }
+
+    /** Completes if the leader has bound this node's name to another address. Thread-safe. */
+    public CompletableFuture<String> awaitNameConflict() {
+        return nameOwnerAddress;
     }
 
     /** A member ignores a stream until its first heartbeat. */
@@ -179,6 +185,9 @@ public final class ClientProtocol {
     }
 
     public void handleMessage(MemberStream stream, ServerMessage message) {
+        if (!message.getNameOwnerAddress().isEmpty()) {
+            nameOwnerAddress.complete(message.getNameOwnerAddress());
+        }
         if (message.getControllerMembership().getVersion() > controllerMembership.getVersion()) {
             controllerMembership = message.getControllerMembership();
         }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ShardRange;
@@ -18,6 +19,7 @@ import io.tidemark.controller.proto.Heartbeat;
 import io.tidemark.controller.proto.Placement;
 import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
+import io.tidemark.controller.proto.ServerMessage;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.proto.ViewUpdate;
 import io.tidemark.controller.retention.ErasureProgress;
@@ -276,7 +278,9 @@ public final class ControllerMember {
     }
 
     private ErasureProgress assessErasures(ControllerState committed) {
-        return committed.assessErasures(registry.listNodes(committed.getPlacement()), config.settings());
+        List<ClusterStatus.Node> nodes = new ArrayList<>(registry.listNodes(committed.getPlacement()));
+        nodes.addAll(registry.getDuplicates().listNodes());
+        return committed.assessErasures(nodes, config.settings());
     }
 
     private void publishCut(
@@ -348,6 +352,7 @@ public final class ControllerMember {
         diskShortages.recordHeartbeat(heartbeat.getReport(), () -> registry.listNodes(Placement.getDefaultInstance()));
         if (leadership != null && leadership.isConfirmed && state != null) {
             subscribeSession(leadership, state, session, heartbeat);
+            stopIfDuplicate(state, session, heartbeat);
             if (isNewNode) {
                 leadership.nextPlacementMicros = Math.min(
                         leadership.nextPlacementMicros, environment.readMonotonicMicros() + REGISTRATION_DELAY_MICROS);
@@ -376,6 +381,17 @@ public final class ControllerMember {
             }
         } else {
             subscriber.updateBatching(heartbeat);
+        }
+    }
+
+    /** A duplicate deletes its cache, so it goes on running while that may have the last copy of a damaged object. */
+    private void stopIfDuplicate(ControllerState committed, Session session, Heartbeat heartbeat) {
+        String ownerAddress =
+                registry.getDuplicates().findOwnerAddress(heartbeat.getReport().getNode());
+        if (ownerAddress != null
+                && committed.listManifests().stream().allMatch(manifest -> manifest.getDamageCount() == 0)) {
+            session.sendMessage(
+                    ServerMessage.newBuilder().setNameOwnerAddress(ownerAddress).build());
         }
     }
 

@@ -39,6 +39,7 @@ public final class NodeRegistry {
 
     private final long replicaTimeoutMicros;
     private final LongSupplier monotonicMicros;
+    private final DuplicateNodes duplicates;
     private final Map<String, NodeRecord> nodes = new TreeMap<>();
     private final ReaderReachability reachability = new ReaderReachability();
     private final Map<Role, LaneStability> stabilityByRole = new EnumMap<>(Role.class);
@@ -81,6 +82,7 @@ public final class NodeRegistry {
     public NodeRegistry(Duration replicaTimeout, LongSupplier monotonicMicros) {
         this.replicaTimeoutMicros = TimeUnit.MICROSECONDS.convert(replicaTimeout);
         this.monotonicMicros = monotonicMicros;
+        this.duplicates = new DuplicateNodes(monotonicMicros);
     }
 
     /** Restarts every timeout: silence or lag before this leadership may have been this member's own fault. */
@@ -101,7 +103,8 @@ public final class NodeRegistry {
             receivingMicros += nowMicros - latestHeartbeatMicros;
         }
         latestHeartbeatMicros = nowMicros;
-        if (isFromDuplicate(report)) {
+        NodeRecord owner = nodes.get(report.getNode().getName());
+        if (duplicates.recordHeartbeat(report, owner != null && isAlive(owner) ? owner.report : null)) {
             return false;
         }
         reachability.recordHeartbeat(report, nowMicros);
@@ -134,27 +137,8 @@ public final class NodeRegistry {
         return isNewNode;
     }
 
-    /**
-     * An indexer's name stays bound to its address, so that the placement selects one of two processes with that name. The
-     * other gets the name when the first is silent, starting or stalled, or when it has evidence of lost writes.
-     */
-    private boolean isFromDuplicate(NodeReport report) {
-        NodeRecord owner = nodes.get(report.getNode().getName());
-        if (owner == null
-                || !isAlive(owner)
-                || !hasRole(owner, Role.INDEXER)
-                || owner.report.getNode().getAddress().equals(report.getNode().getAddress())) {
-            return false;
-        }
-        if (report.getKnowsLostWrites() != owner.report.getKnowsLostWrites()) {
-            return owner.report.getKnowsLostWrites();
-        }
-        IndexerState state = report.getIndexerState();
-        return switch (owner.report.getIndexerState()) {
-            case INDEXER_STARTING -> state != IndexerState.INDEXER_READY && state != IndexerState.INDEXER_DEGRADED;
-            case INDEXER_STALLED -> state != IndexerState.INDEXER_READY;
-            default -> true;
-        };
+    public DuplicateNodes getDuplicates() {
+        return duplicates;
     }
 
     /** Returns the live nodes that have {@code role}, by name. */

@@ -9,6 +9,8 @@ import io.tidemark.api.proto.NodeReport;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class NodeRegistryTest {
     private static final String NODE_NAME = "indexer-0";
@@ -62,6 +64,53 @@ class NodeRegistryTest {
                 .setKnowsLostWrites(true)
                 .build();
         assertOwner(new NodeRegistry(Duration.ofSeconds(10), () -> 0), second, first, second, first);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Role.class)
+    void aDuplicateOfAnyRoleIsToldToStopAndDelaysErasuresUntilItIsSilent(Role role) {
+        AtomicLong nowMicros = new AtomicLong();
+        NodeRegistry registry = new NodeRegistry(Duration.ofSeconds(10), nowMicros::get);
+        DuplicateNodes duplicates = registry.getDuplicates();
+        NodeReport owner = createReport("first:7000", role);
+        NodeReport duplicate = createReport("second:7000", role);
+
+        for (; nowMicros.get() <= DuplicateNodes.CONFIRMATION_MICROS; nowMicros.addAndGet(1_000_000)) {
+            assertThat(duplicates.findOwnerAddress(duplicate.getNode())).isNull();
+            var _ = registry.recordHeartbeat(owner, 0);
+            var _ = registry.recordHeartbeat(duplicate, 0);
+            assertThat(registry.listLiveNodes(role)).containsExactly(owner.getNode());
+            assertThat(duplicates.listNodes())
+                    .extracting(node -> node.getReport().getNode())
+                    .containsExactly(duplicate.getNode());
+        }
+        assertThat(duplicates.findOwnerAddress(duplicate.getNode())).isEqualTo("first:7000");
+        assertThat(duplicates.findOwnerAddress(owner.getNode())).isNull();
+
+        nowMicros.addAndGet(NodeRegistry.ALIVE_TIMEOUT_MICROS);
+        assertThat(duplicates.listNodes()).isEmpty();
+    }
+
+    @Test
+    void aReaderThatRestartsAtANewAddressIsNeverToldToStop() {
+        AtomicLong nowMicros = new AtomicLong();
+        NodeRegistry registry = new NodeRegistry(Duration.ofSeconds(10), nowMicros::get);
+        NodeReport restarted = createReport("second:7000", Role.KEYWORD_READER);
+        var _ = registry.recordHeartbeat(createReport("first:7000", Role.KEYWORD_READER), 0);
+
+        while (nowMicros.addAndGet(500_000) < 2 * DuplicateNodes.CONFIRMATION_MICROS) {
+            var _ = registry.recordHeartbeat(restarted, 0);
+            assertThat(registry.getDuplicates().findOwnerAddress(restarted.getNode()))
+                    .isNull();
+        }
+        assertThat(registry.listLiveNodes(Role.KEYWORD_READER)).containsExactly(restarted.getNode());
+        assertThat(registry.getDuplicates().listNodes()).isEmpty();
+    }
+
+    private static NodeReport createReport(String address, Role role) {
+        NodeReport.Builder report = createReport(address, IndexerState.INDEXER_READY).toBuilder();
+        report.getNodeBuilder().setRoles(0, role.getWireName());
+        return report.build();
     }
 
     private static void assertOwner(NodeRegistry registry, NodeReport expected, NodeReport... heartbeats) {

@@ -4,7 +4,7 @@ package io.tidemark.server.identity;
 public final class IdentityException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    IdentityException(String message) {
+    public IdentityException(String message) {
         super(message);
     }
 }

@@ -161,8 +161,10 @@ class FullDiskRecoveryTest {
             freeInodeCount.set(1_000);
             RaftGroupFixture.AWAIT
                     .alias("more failed elections than members")
-                    .until(() -> members.stream()
-                            .allMatch(member -> member.getStatus().getTerm() > term + 3));
+                    .until(() -> members.stream().allMatch(member -> getUnstoredTerm(member) > term + 3));
+            assertThat(members.getFirst().getStatus().getTerm())
+                    .as("the reported term")
+                    .isEqualTo(term);
             // A member that can store its term must not ask one that cannot, which would stop that one.
             freeInodeCount.set(0);
             Awaitility.await().during(Duration.ofSeconds(1)).until(() -> group.findLeader() < 0);
@@ -173,6 +175,13 @@ class FullDiskRecoveryTest {
             group.checkReplication(values);
             assertThat(group.failures).isEmpty();
         }
+    }
+
+    private static long getUnstoredTerm(RatisMember member) {
+        return FieldSupport.EXTRACTION
+                .fieldValue("division", RaftServer.Division.class, member)
+                .getInfo()
+                .getCurrentTerm();
     }
 
     /** Ratis closes a leader's log after a failed write, and an uncaught exception would stop the process. */

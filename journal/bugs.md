@@ -308,6 +308,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | HTTPS connections waited for reverse DNS | [entry](https-waits-for-reverse-dns.md) |
 | A broker's warm-up competed with clients | [entry](warm-up-competes-with-clients.md) |
 | A feed skipped writes after a restore with slow clocks; a second restore was not confirmed; K10, the rest | [entry](rollbacks-and-foreign-disks.md) |
+| A purge ignored a second reader with the same name | [entry](bugs/duplicate-node-names.md) |
 | No leader on slow disks; a member reported a term that it had not stored | [entry](elections-on-slow-disks.md) |
 | The log's load collected on one member; a log node's heap grew without cuts | [entry](log-load-in-wide-clusters.md) |
 | K6: `recover` now fails if it restored a part of a request | [entry](recover-after-repair-omits-documents.md) |
@@ -434,7 +435,6 @@ New leads, not followed up:
 - A damaged segment holds the log, so the controller's memory limit may eventually stop all writes.
 - In one of five runs, a broker that was cut off from the controller's leader served no write for 7 s after its relaying follower was paused. `LeaderRelay` retries failed routes.
 - After the loss of a compacted range, a pin may hold an older range in the log beyond the loss's merge records. A repair from that range would undo the loss there.
-- `purge` may succeed while a second reader with the same name holds the data.
 - An unreadable newest checkpoint may block an indexer's start.
 - Clients that stall within a batch's first 256 bytes share one connection quota.
 - Seen once: `min_ts_not_reached` 8 s after the last fault. Refusals came up to 1.4 s late on saturated cores.

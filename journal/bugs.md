@@ -7,11 +7,8 @@ and D numbers are disagreements between documents.
 
 | Bug | Test | Journal |
 |---|---|---|
-| `restore_before_loss_drops_patched_documents`; no fix was attempted | `AcceptedLossTest` | [entry](restore-before-loss-drops-patched-documents.md) |
 | `store_copy_outlasts_erasure_delay`, under a tight `max_erasure_delay`; it conflicts with P9 | `CheckpointWriterTest` | [entry](slow-store-copy.md) |
 | `import_older_delete_wins`, the rest: rows that an earlier release imported; no fix is possible | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
-| `accepted_loss_drops_surviving_versions`, if the `rows` file with the version is lost; no fix was attempted | `AcceptedLossTest` | [entry](accepted-loss-drops-surviving-versions.md) |
-| `restore_across_upgrade_loses_history`, the rest: history that 0.4.0 wrote after a loss in the same collection; no fix was attempted | `AcceptedLossTest` | [entry](restore-across-upgrade-loses-history.md) |
 | K13, the rest: bytes that change back within one search without a write to the file | `OpenFileDamageTest` | [entry](k13-open-file-damage.md) |
 | K8, below half of the minimum free space | `LocalObjectStoreTest` | [entry](k8-linked-cache-copy.md) |
 | K35: a lost segment delays erasure | `DamageRecordsTest` | [entry](k35-lost-segment-delays-erasure.md) |
@@ -29,7 +26,6 @@ and D numbers are disagreements between documents.
 | K66, K67; the cause is shown in simulation only, and two fixes failed | `ReadQueueTest` | [entry](k66-shedding-sustains-itself.md) |
 | K41: refusals after an outage; shown in simulation | `ReadQueueTest` | [entry](k41-refusals-after-an-outage.md) |
 | K49, the rest: `large_writes_refused_on_slow_cores`; intermittent, and no fix was attempted | `LimitsTest` | [entry](k49-concurrent-large-writes.md) |
-| `unreadable_copy_of_lost_object`; no fix was attempted | `UnreadableCopyTest` | [entry](unreadable-cached-file.md) |
 | `waiting_results_hold_permit`, the rest: a reader that stalls before the repeated query | `WaitingSearchPermitTest` | [entry](waiting-results-hold-permit.md) |
 | `returned_indexer_stops_flushes`, the rest: two indexers with one name and one address | `IndexerTest` | [entry](returned-indexer-stops-flushes.md) |
 | `import_delete_scan_stalls_on_slow_link`; no fix was attempted | `VersionedImportTest` | [entry](import-delete-scan-on-slow-link.md) |
@@ -115,7 +111,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [log/stalled_leader_disk](stalled-leader-disk.md) | `LeaderProgressTest` |
 | [log/timestamps_lag_after_outage](timestamps-lag-after-outage.md) | `ClockFailoverTest` |
 | [log/wait_healthy_with_reader_and_indexer](wait-healthy-with-reader-and-indexer.md) | `ClusterHealthTest` |
-| [operator/accepted_loss_client_versions](accepted-loss-client-versions.md) | `AcceptedLossTest` |
+| [operator/accepted_loss_client_versions](accepted-loss-client-versions.md) | `SegmentLossTest` |
 | [operator/cluster_up_kills_cluster_with_lost_segment](cluster-up-kills-cluster-with-lost-segment.md) | `OperatorCommandsTest` |
 | [operator/controller_outage_during_restore_truncates_log](controller-outage-during-restore-truncates-log.md) | `LogRetentionTest` |
 | [operator/drop_does_not_free_full_store](drop-does-not-free-full-store.md) | `IndexerDiskSpaceTest` |
@@ -133,7 +129,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [operator/recent_backup_after_backlog](recent-backup-after-backlog.md) | `ControllerSimulationTest`, `LogRetentionTest` |
 | [operator/recover_after_repair_omits_documents](recover-after-repair-omits-documents.md) | `RecoveryPointTest`, `HistoryRepairTest` |
 | [operator/recover_reports_old_timestamp](recover-reports-old-timestamp.md) | `CheckpointWriterTest` |
-| [operator/repair_after_loss_deletes_documents](repair-after-loss-deletes-documents.md) | `AcceptedLossTest` |
+| [operator/repair_after_loss_deletes_documents](repair-after-loss-deletes-documents.md) | `SegmentLossTest` |
 | [operator/restore_keeps_reader_runs](restore-keeps-reader-runs.md) | `DeltaCheckpointTest` |
 | [operator/restore_loses_history_only_output](restore-loses-history-only-output.md) | `HistoryRepairTest` |
 | [operator/restore_loses_merged_history](restore-loses-merged-history.md) | `HistoryRepairTest` |
@@ -157,9 +153,9 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 
 | Bug | Tests |
 |---|---|
-| [accepted_loss_applies_rejected_upsert](accepted-loss-applies-rejected-upsert.md) | `AcceptedLossTest` |
-| [accepted_loss_drops_unlisted_patches](accepted-loss-drops-unlisted-patches.md) | `AcceptedLossTest` |
-| [accepted_loss_revives_versioned_deletes](accepted-loss-revives-versioned-deletes.md) | `AcceptedLossTest` |
+| [accepted_loss_applies_rejected_upsert](accepted-loss-applies-rejected-upsert.md) | `SegmentLossTest` |
+| [accepted_loss_drops_unlisted_patches](accepted-loss-drops-unlisted-patches.md) | `SegmentLossTest` |
+| [accepted_loss_revives_versioned_deletes](accepted-loss-revives-versioned-deletes.md) | `SegmentLossTest` |
 | [backlog_never_frees_full_disk](backlog-never-frees-full-disk.md) | `LogRetentionTest` |
 | [batch_bodies_bypass_collection_share](batch-bodies-bypass-collection-share.md) | `StalledClientTest` |
 | [batch_holds_finished_permits](batch-holds-finished-permits.md) | `StalledClientTest` |
@@ -190,7 +186,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [full_disk_empties_raft_meta](full-disk-empties-raft-meta.md) | `TermFileTest` |
 | [full_log_node_never_rejoins](full-log-node-never-rejoins.md) | `FullDiskRecoveryTest` |
 | [full_stop_ends_log_hold](full-stop-ends-log-hold.md) | `LogRetentionTest` |
-| [history_repair_revives_deleted_documents](history-repair-revives-deleted-documents.md) | `AcceptedLossTest` |
+| [history_repair_revives_deleted_documents](history-repair-revives-deleted-documents.md) | `SegmentLossTest` |
 | [hung_indexer_disk_keeps_partitions](hung-indexer-disk-keeps-partitions.md) | `FlushMonitorTest` |
 | [hung_member_blocks_replacement](hung-member-blocks-replacement.md) | `GroupCoordinatorTest` |
 | [idle_compaction_passes_restore_check](idle-compaction-passes-restore-check.md) | `AbandonedShardsTest` |
@@ -229,10 +225,10 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [log_metadata_exhausts_controllers](log-metadata-exhausts-controllers.md) | `ControllerMemberTest`, `ControllerMemoryTest` |
 | [long_copy_after_repair_loses_documents](slow-store-copy.md) | `CheckpointHoldTest` |
 | [lost_legacy_segment_refuses_later_collections](lost-legacy-segment-refuses-later-collections.md) | `LostSegmentTest` |
-| [lost_legacy_segment_stops_all_flushes](lost-legacy-segment-stops-all-flushes.md) | `AcceptedLossTest` |
+| [lost_legacy_segment_stops_all_flushes](lost-legacy-segment-stops-all-flushes.md) | `SegmentLossTest` |
 | [lost_member_counts_in_four](lost-member-counts-in-four.md) | `MembershipChangeTest` |
 | [lost_member_elects_stale_leader](lost-member-elects-stale-leader.md) | `MembershipChangeTest` |
-| [lost_segment_blocks_unrelated_repair](lost-segment-blocks-unrelated-repair.md) | `AcceptedLossTest` |
+| [lost_segment_blocks_unrelated_repair](lost-segment-blocks-unrelated-repair.md) | `SegmentLossTest` |
 | [lost_segment_refuses_later_collections](lost-segment-refuses-later-collections.md) | `LostSegmentTest` |
 | [many_shards_delay_log_failover](many-shards-delay-log-failover.md) | `MemberHealthTest` |
 | [new_reader_accepts_stale_copy](new-reader-accepts-stale-copy.md) | `StoreOwnershipTest` |
@@ -257,7 +253,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [response_encoding_blocks_broker](response-encoding-blocks-broker.md) | `ClientConnectionTest` |
 | [restarted_indexer_deletes_last_copy](restarted-indexer-deletes-last-copy.md) | `StoreRepairTest` |
 | [restore_across_upgrade_loses_history](restore-across-upgrade-loses-history.md) | `HistoryRepairTest` |
-| [restore_after_accepted_loss](restore-after-accepted-loss.md) | `AcceptedLossTest` |
+| [restore_after_accepted_loss](restore-after-accepted-loss.md) | `SegmentLossTest` |
 | [restore_at_new_location_never_ends](restore-at-new-location-never-ends.md) | `UnusableCacheTest` |
 | [restore_with_slow_clock](restore-with-slow-clock.md) | `RollbackGuardTest` |
 | [restore_with_truncated_objects](restore-with-truncated-objects.md) | `StoreInventoryTest` |
@@ -267,7 +263,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [rolling_upgrade_cjk_phrases](rolling-upgrade-cjk-phrases.md) | `RpcNamespaceTest` |
 | [search_command_null_bound](search-command-null-bound.md) | `CommandOutcomeTest` |
 | [second_acceptance_ignores_choice](second-acceptance-ignores-choice.md) | `DamageRecordsTest` |
-| [second_loss_ends_other_collections_pins](second-loss-ends-other-collections-pins.md) | `AcceptedLossTest` |
+| [second_loss_ends_other_collections_pins](second-loss-ends-other-collections-pins.md) | `SegmentLossTest` |
 | [selected_attributes_block_broker](selected-attributes-block-broker.md) | `FieldSelectionAllocationTest` |
 | [shard_added_again_after_restore](shard-added-again-after-restore.md) | `AbandonedShardsTest` |
 | [shard_reports_grow_without_cuts](shard-reports-grow-without-cuts.md) | `ShardStateTest` |
@@ -427,14 +423,12 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 New leads, not followed up:
 
 - Seen once each: [a cursor outlived its 20 s by 4.5 s](cursor-outlives-controller-restart.md) across a restart of all controllers; timestamps ran 1.9 s ahead after a controller outage.
-- With `log_retention=2s`, two older copies of the store left a live segment lost although a pin held the log.
 - The control of `operator/log_hold_ends_during_restore` once timed out in its setup, waiting for the log's truncation.
 - A merge's native memory grows with its rows.
 - A reader that named the bucket by another endpoint once exited as a stale copy while repairable objects were missing.
 - The controllers' list of retired objects grows while the store refuses deletes.
 - A damaged segment holds the log, so the controller's memory limit may eventually stop all writes.
 - In one of five runs, a broker that was cut off from the controller's leader served no write for 7 s after its relaying follower was paused. `LeaderRelay` retries failed routes.
-- After the loss of a compacted range, a pin may hold an older range in the log beyond the loss's merge records. A repair from that range would undo the loss there.
 - An unreadable newest checkpoint may block an indexer's start.
 - Clients that stall within a batch's first 256 bytes share one connection quota.
 - Seen once: `min_ts_not_reached` 8 s after the last fault. Refusals came up to 1.4 s late on saturated cores.

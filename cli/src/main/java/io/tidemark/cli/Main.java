@@ -37,7 +37,6 @@ public final class Main {
             WaitHealthyCommand.class,
             PurgeCommand.class,
             DrainCommand.class,
-            AcceptLossCommand.class,
             SetReplicasCommand.class,
             SetLogShardsCommand.class,
             ReplaceMemberCommand.class,

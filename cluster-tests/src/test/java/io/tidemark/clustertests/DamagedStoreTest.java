@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.Analyzer;
+import io.tidemark.client.ClientOptions;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
@@ -94,8 +95,8 @@ class DamagedStoreTest {
         deleteFiles(List.of(getIndexerCache(), getStore()), "*.text");
         cluster.addNode("keyword-reader");
         client.setNodeDraining(reader, true);
-        waitUntilAsserted(() -> assertThat(runAcceptLoss().requireSuccess())
-                .contains("Stopped nodes that may have a copy: " + reader, "Nothing was changed"));
+        waitUntilAsserted(() -> assertThat(client.listLosses())
+                .anyMatch(loss -> loss.stoppedNodes().contains(reader)));
 
         cluster.restartNode(reader);
         waitUntilRepaired();
@@ -167,13 +168,13 @@ class DamagedStoreTest {
 
     @Test
     @Order(3)
-    void anAcceptedLossRevivesNoDocumentAndSparesOtherCollections() throws IOException {
+    void aLostSegmentClosesOnlyItsCollectionUntilItsBytesReturn() throws IOException {
         // Enough rows that MergePolicy keeps their segment apart from that of the delete below.
         WriteRequest upserts = WriteRequest.ofUpserts(IntStream.range(0, 1100)
                 .mapToObj(index -> new Document("t" + index, "ticket").withVersion(1L))
                 .toList());
         client.createCollection("tickets");
-        long loadTs = writeAndTruncate("tickets", upserts);
+        writeAndTruncate("tickets", upserts);
         List<String> olderKeys = listFiles(getStore(), "*.rows");
         writeAndTruncate("tickets", WriteRequest.ofDeletes(List.of("t0")));
         String key = listFiles(getStore(), "*.rows").stream()
@@ -181,47 +182,40 @@ class DamagedStoreTest {
                 .findFirst()
                 .orElseThrow();
         waitUntilAsserted(() -> assertThat(client.getStatus().deltaRowCount()).isZero());
+        byte[] content = Files.readAllBytes(getStore().resolve(key));
         deleteAllCopies(key);
 
         waitUntilAsserted(() -> assertThat(getDamagedObjects().toString()).contains(key, "\"lost\"", "it is missing"));
         assertThat(TestClients.fetchMetrics(cluster.getBrokers().getFirst()))
                 .contains("tidemark_damaged_objects 1", "tidemark_lost_segments 1");
-        assertThat(runAcceptLoss().requireSuccess()).contains("Collections: tickets\n", "replaced: up to 1100\n");
-        assertThat(runAcceptLoss("--all").errors()).contains("--older-documents");
-        assertThat(runAcceptLoss("a9-p0-9").errors()).contains("'a9-p0-9' is not lost");
-        assertThatThrownBy(() -> client.acceptLoss(List.of(key.replace(".rows", "")), null))
-                .hasMessageContaining("'older_documents' is required");
-        assertThat(client.getCollection("tickets").documentCount()).isEqualTo(1099);
+        assertThat(client.listLosses()).singleElement().satisfies(loss -> {
+            assertThat(loss.collections()).containsExactly("tickets");
+            assertThat(loss.olderRowCount()).isEqualTo(1100);
+        });
+        restartReadersAndVerifyHits();
+        try (TidemarkClient singleAttemptClient =
+                new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT.withMaxAttemptCount(1))) {
+            assertThatThrownBy(() -> singleAttemptClient.write("tickets", upserts))
+                    .hasMessageContaining("tidemark recover");
+            assertThatThrownBy(() -> singleAttemptClient.search("tickets", SearchRequest.of("ticket")))
+                    .hasMessageContaining("tidemark recover");
+        }
 
-        runAcceptLoss("--all", "--older-documents=delete").requireSuccess();
+        Files.write(getStore().resolve(key), content);
         waitUntilRepaired();
-        waitUntilAsserted(() ->
-                assertThat(client.getCollection("tickets").documentCount()).isZero());
-        assertThat(client.search(COLLECTION, SEARCH).hits()).isEqualTo(expectedHits);
-        assertThatThrownBy(() ->
-                        client.search("tickets", SearchRequest.of("ticket").withSnapshotTs(loadTs)))
-                .isInstanceOfSatisfying(
-                        TidemarkClientException.class,
-                        e -> assertThat(e.getCode()).isEqualTo("snapshot_expired"));
-        assertThatThrownBy(() -> client.checkChangesReadable("tickets", loadTs))
-                .as("the error by which an import recognizes a loss, for a range that has left the log")
-                .hasMessageContaining("do not show the loss");
+
+        // Their versions make these upserts void.
         writeAndTruncate("tickets", upserts);
         waitUntilAsserted(() ->
-                assertThat(client.getCollection("tickets").documentCount()).isEqualTo(1100));
+                assertThat(client.getCollection("tickets").documentCount()).isEqualTo(1099));
     }
 
-    private static long writeAndTruncate(String collection, WriteRequest request) {
+    private static void writeAndTruncate(String collection, WriteRequest request) {
         long commitTs = client.write(collection, request.withTimeoutMs(30_000));
         waitUntilAsserted(() -> assertThatThrownBy(() -> client.getChanges(collection, commitTs - 1, 1))
                 .isInstanceOfSatisfying(
                         TidemarkClientException.class,
                         e -> assertThat(e.getCode()).isEqualTo("snapshot_expired")));
-        return commitTs;
-    }
-
-    private static CommandResult runAcceptLoss(String... arguments) {
-        return CommandResult.runCommand(cluster.getBrokers().getFirst(), "accept-loss", arguments);
     }
 
     private static JsonNode getDamagedObjects() {

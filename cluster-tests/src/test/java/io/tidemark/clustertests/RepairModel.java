@@ -6,32 +6,20 @@ import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The expected content of one collection under writes and accepted losses. */
+/** The expected content of one collection. */
 final class RepairModel {
-    private record Row(Document document, long commitTs) {}
 
-    private final Map<String, Row> rowsById = new HashMap<>();
+    private final Map<String, Document> rowsById = new HashMap<>();
     private final Map<String, Long> versionsById = new HashMap<>();
-    private final Map<String, Long> firstVersionTsById = new HashMap<>();
 
-    /** Returns the commit timestamp of the first applied operation with a version on one of {@code documents}. */
-    long findFirstVersionTs(List<Document> documents) {
-        return documents.stream()
-                .mapToLong(document -> firstVersionTsById.getOrDefault(document.id(), Long.MAX_VALUE))
-                .min()
-                .orElseThrow();
-    }
-
-    void applyRequest(WriteRequest request, long commitTs) {
+    void applyRequest(WriteRequest request) {
         for (Document document : request.upserts()) {
             if (recordVersion(document.id(), document.version(), 1)) {
-                rowsById.put(document.id(), new Row(document, commitTs));
+                rowsById.put(document.id(), document);
             }
         }
         for (String id : request.deletes()) {
@@ -39,27 +27,13 @@ final class RepairModel {
                 rowsById.remove(id);
             }
         }
-        versionsById.keySet().forEach(id -> firstVersionTsById.putIfAbsent(id, commitTs));
         for (Patch patch : request.patches()) {
             rowsById.computeIfPresent(patch.id(), (id, row) -> {
-                Map<String, Object> attributes = new HashMap<>(row.document().attributes());
+                Map<String, Object> attributes = new HashMap<>(row.attributes());
                 attributes.putAll(patch.attributes());
-                return new Row(new Document(id, row.document().text(), attributes), commitTs);
+                return new Document(id, row.text(), attributes);
             });
         }
-    }
-
-    /** Removes the documents that {@code isLost} selects by id and commit timestamp, with their versions, and returns them. */
-    List<Document> removeDocuments(BiPredicate<String, Long> isLost) {
-        List<Document> lost = rowsById.values().stream()
-                .filter(row -> isLost.test(row.document().id(), row.commitTs()))
-                .map(this::getDocument)
-                .toList();
-        for (Document document : lost) {
-            rowsById.remove(document.id());
-            versionsById.remove(document.id());
-        }
-        return lost;
     }
 
     /** Returns the documents and versioned deletes of a scan. */
@@ -74,8 +48,8 @@ final class RepairModel {
         return content;
     }
 
-    private Document getDocument(Row row) {
-        return row.document().withVersion(versionsById.get(row.document().id()));
+    private Document getDocument(Document row) {
+        return row.withVersion(versionsById.get(row.id()));
     }
 
     /** Returns false if the operation does not apply. */

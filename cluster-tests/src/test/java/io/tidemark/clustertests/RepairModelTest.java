@@ -7,11 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
-import com.google.protobuf.ByteString;
-import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Checkpoint;
-import io.tidemark.api.proto.Collection;
-import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.Document;
 import io.tidemark.client.Patch;
@@ -19,7 +15,6 @@ import io.tidemark.client.ScanRequest;
 import io.tidemark.client.ScanResponse;
 import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
-import io.tidemark.client.SegmentLoss;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
@@ -40,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.awaitility.core.ThrowingRunnable;
@@ -50,13 +44,11 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Mixes patches, versions, pins and merges with store copies, lost objects, restores, an accepted loss and {@code recover},
+ * Mixes patches, versions, pins and merges with store copies, lost objects, restores, a lost segment and {@code recover},
  * and compares every retained snapshot with a model. The system property {@code repair.seed} selects another history.
  */
 class RepairModelTest {
     private static final String COLLECTION = "tickets";
-    /** Stays empty, so no loss may end one of its snapshots. */
-    private static final String OTHER_COLLECTION = "articles";
 
     private static final int PARTITION_COUNT = 2;
     /** Enough for history segments in each partition. */
@@ -94,7 +86,6 @@ class RepairModelTest {
     void repairsAndLossesMatchTheModel() throws IOException {
         startCluster(SHORT_LOG_RETENTION);
         client.createCollection(COLLECTION);
-        client.createCollection(OTHER_COLLECTION);
         writeOperations(ID_COUNT);
         applyEvent(Event.PIN);
         waitUntilTruncated();
@@ -112,7 +103,7 @@ class RepairModelTest {
         stopCluster();
 
         startCluster(SHORT_LOG_RETENTION);
-        loseAndResendDocuments();
+        loseAndRestoreSegments();
         writeOperations(ID_COUNT);
         verifySnapshots();
         recoverCollection();
@@ -153,15 +144,15 @@ class RepairModelTest {
         waitUntilAsserted(this::assertNoDamage);
     }
 
-    private void loseAndResendDocuments() throws IOException {
+    private void loseAndRestoreSegments() throws IOException {
         List<String> olderNames = listNames(getStore());
         writeOperations(ID_COUNT / 10);
         waitUntilTruncated();
-        long heldTs = client.createPinHoldingChanges(Duration.ofHours(1)).snapshotTs();
         wipeCaches();
+        Path removedFiles = Files.createDirectory(directory.resolve("removed"));
         for (String name : listNames(getStore())) {
             if (name.contains("-p0-") && name.endsWith(".text") && !olderNames.contains(name)) {
-                Files.delete(getStore().resolve(name));
+                Files.move(getStore().resolve(name), removedFiles.resolve(name));
             }
         }
         stopCluster();
@@ -169,65 +160,13 @@ class RepairModelTest {
         waitUntilAsserted(() -> assertThat(client.listLosses())
                 .isNotEmpty()
                 .hasSameSizeAs(client.getStatusJson().get("damaged_objects")));
-        List<SegmentLoss> losses = client.listLosses();
-        try (ObjectStore store = ObjectStore.open(getStore().toString())) {
-            waitUntilAsserted(() -> assertThat(Checkpoints.readNewest(store, _ -> {})
-                            .getManifests(0)
-                            .getDamageList())
-                    .hasSameSizeAs(losses));
-        }
-        copyStore();
-        runCommand("accept-loss", "--all");
+
+        copyMissingFiles(removedFiles, getStore());
         waitUntilAsserted(this::assertNoDamage);
-
-        Collection layout =
-                Collection.newBuilder().setPartitionCount(PARTITION_COUNT).build();
-        List<Document> lostDocuments = model.removeDocuments((id, ts) ->
-                Partitioning.getPartition(layout, ByteString.copyFromUtf8(id), PARTITION_COUNT) == 0
-                        && losses.stream()
-                                .anyMatch(
-                                        loss -> !loss.historyOnly() && loss.afterTs() < ts && ts <= loss.throughTs()));
-        assertThat(lostDocuments).isNotEmpty();
-        writeOperations(0);
-        verifySnapshot(commitTs, model.getContent());
-        assertThat(isExpired(COLLECTION, heldTs)).isTrue();
-        List<Long> earlierPins = List.copyOf(contentByPinnedTs.keySet());
-        long changedAfterTs = findChangedAfterTs(losses, model.findFirstVersionTs(lostDocuments));
-        contentByPinnedTs.keySet().removeIf(ts -> ts > changedAfterTs && isExpired(COLLECTION, ts));
         verifySnapshots();
-        assertThatThrownBy(() -> client.getChanges(COLLECTION, heldTs, 1)).hasMessageContaining("do not show the loss");
-
+        applyEvent(Event.COPY_STORE);
         applyEvent(Event.PIN);
         applyEvent(Event.RESTORE_STORE);
-        waitUntilAsserted(() -> assertThat(earlierPins).noneMatch(ts -> isExpired(OTHER_COLLECTION, ts)));
-        client.deleteCollection(OTHER_COLLECTION);
-        writeRequest(WriteRequest.ofUpserts(lostDocuments));
-    }
-
-    /** Returns the start of the oldest segment in the copy that is lost, or has a client version of a lost document. */
-    private long findChangedAfterTs(List<SegmentLoss> losses, long firstVersionTs) throws IOException {
-        try (ObjectStore store = ObjectStore.open(getCopy().toString())) {
-            return LongStream.concat(
-                            losses.stream().mapToLong(SegmentLoss::afterTs),
-                            Checkpoints.readNewest(store, _ -> {}).getManifests(0).getSegmentsList().stream()
-                                    .filter(segment ->
-                                            segment.getExpiresTs() == 0 && segment.getThroughTs() >= firstVersionTs)
-                                    .mapToLong(SegmentInfo::getAfterTs))
-                    .min()
-                    .orElseThrow();
-        }
-    }
-
-    private boolean isExpired(String collection, long snapshotTs) {
-        try {
-            var _ = client.search(
-                    collection,
-                    SearchRequest.of("ticket").withMode(SearchMode.KEYWORD).withSnapshotTs(snapshotTs));
-            return false;
-        } catch (TidemarkClientException refusal) {
-            assertThat(refusal.getCode()).isEqualTo("snapshot_expired");
-            return true;
-        }
     }
 
     private void recoverCollection() throws IOException {
@@ -297,7 +236,7 @@ class RepairModelTest {
 
     private void writeRequest(WriteRequest request) {
         commitTs = client.write(COLLECTION, request.withTimeoutMs(30_000));
-        model.applyRequest(request, commitTs);
+        model.applyRequest(request);
         waitUntilAsserted(() -> assertThat(client.getStatusJson().get("partitions"))
                 .allMatch(partition -> partition.get("flushed_ts").asLong() >= commitTs));
     }

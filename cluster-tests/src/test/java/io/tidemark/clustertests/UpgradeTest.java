@@ -40,7 +40,7 @@ class UpgradeTest {
     private URI broker;
 
     @ParameterizedTest
-    @CsvSource({"0.1.0, true, true", "0.3.0, true, true", "0.4.0, false, false"})
+    @CsvSource({"0.1.0, true, true", "0.3.0, true, true", "0.4.0, false, false", "0.5.0, false, false"})
     void everySnapshotOfAReleaseSurvivesOpeningAndMerging(
             String release, boolean needsMigration, boolean hasEqualWeights) throws Exception {
         extractArchive("/upgrade/release-" + release + ".zip");
@@ -53,10 +53,11 @@ class UpgradeTest {
             broker = cluster.getBrokers().getFirst();
             verifyExchanges(exchanges, hasEqualWeights);
             for (String reader : List.of("keyword-reader-0", "vector-reader-0")) {
-                assertThat(directory.resolve("logs").resolve(reader + ".log"))
-                        .content()
-                        .contains("Replaying the whole delta")
-                        .doesNotContain("downloading it again");
+                String readerLog = Files.readString(directory.resolve("logs").resolve(reader + ".log"));
+                assertThat(readerLog).doesNotContain("downloading it again");
+                if (!release.equals("0.5.0")) {
+                    assertThat(readerLog).contains("Replaying the whole delta");
+                }
             }
             // Indexing is still paused.
             String indexerLog = Files.readString(directory.resolve("logs/indexer-0.log"));
@@ -69,7 +70,30 @@ class UpgradeTest {
                     .isEqualTo(200);
             await("the delta is flushed and merged").atMost(TIMEOUT).until(() -> isMerged(getStatus(), mergeCount));
             verifyExchanges(exchanges, hasEqualWeights);
+            if (release.equals("0.5.0")) {
+                verifyUnappliedLoss();
+            }
         }
+    }
+
+    /** Release 0.5.0 had accepted the loss of this collection's segment, but no indexer had applied it. */
+    private void verifyUnappliedLoss() throws Exception {
+        String path = "/v1/collections/unapplied-loss";
+        assertThat(getStatus().get("damaged_objects").findValuesAsString("state"))
+                .containsExactly("lost");
+        for (var request :
+                Map.of("/write", "{\"deletes\": [\"t-1\"]}", "/scan", "{}").entrySet()) {
+            HttpResponse<String> response = TestClients.sendRequest(
+                    httpClient,
+                    HttpRequest.newBuilder(broker.resolve(path + request.getKey()))
+                            .POST(HttpRequest.BodyPublishers.ofString(request.getValue()))
+                            .build());
+            assertThat(response.statusCode()).as(response.body()).isEqualTo(503);
+        }
+        assertThat(sendRequest("DELETE", path, "").statusCode()).isEqualTo(200);
+        await("the lost segment is removed")
+                .atMost(TIMEOUT)
+                .until(() -> getStatus().get("damaged_objects").isEmpty());
     }
 
     private static boolean isMerged(JsonNode status, long earlierMergeCount) {
@@ -112,6 +136,10 @@ class UpgradeTest {
                 // A later release may add fields.
                 ObjectNode expected =
                         ((ObjectNode) exchange.get("response")).without(List.of("manifest_version", "snapshot_ts"));
+                if (expected.has("changes") && expected.get("changes").isEmpty()) {
+                    // An empty page ends at the latest timestamp.
+                    expected.remove("through_ts");
+                }
                 ObjectNode actual = (ObjectNode) JsonMapper.shared().readTree(response.body());
                 assertThat(actual.retain(expected.propertyNames()).equals(expected))
                         .as(() -> exchange.get("path") + " " + body + " returned " + actual + ", expected " + expected)

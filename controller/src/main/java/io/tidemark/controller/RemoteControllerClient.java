@@ -125,6 +125,16 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
     }
 
     @Override
+    public CompletableFuture<Long> findPartitionIdleThroughTs(int partition, long afterTs) {
+        return sendRequest(
+                Request.newBuilder()
+                        .setFindIdleThroughTs(Request.FindIdleThroughTs.newBuilder()
+                                .setPartition(partition)
+                                .setAfterTs(afterTs)),
+                Reply::getIdleThroughTs);
+    }
+
+    @Override
     public CompletableFuture<Long> requestFreshCut() {
         return sendRequest(
                 Request.newBuilder().setFreshCut(Request.FreshCut.newBuilder().setIsUrgent(true)), Reply::getFreshTs);

@@ -11,7 +11,6 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
-import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.migration.LegacySegments;
 import io.tidemark.index.segment.MergePolicy;
@@ -289,7 +288,7 @@ final class Coordinator {
                 .mapToObj(partition ->
                         repairSchedules.get(partition).selectDueSegment(view.getManifest(partition), nowNanos))
                 .flatMap(Optional::stream)
-                .sorted(Comparator.comparing(segment -> segment.damage().getState() == SegmentDamage.State.LOST))
+                .sorted(Comparator.comparing(DamagedSegment::isLost))
                 .forEachOrdered(segment -> startRepair(segment, nowNanos));
     }
 

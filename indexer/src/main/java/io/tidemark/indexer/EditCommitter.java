@@ -95,7 +95,7 @@ final class EditCommitter {
         List<Task> tasks = List.copyOf(readyTasks);
         readyTasks.clear();
         EditManifests.Builder edits = EditManifests.newBuilder();
-        tasks.forEach(task -> edits.addEdits(task.getEdit().setRecordsFullLineage(true)));
+        tasks.forEach(task -> edits.addEdits(task.getEdit()));
         sendCommand(Command.newBuilder().setEditManifests(edits), result -> finishEdits(tasks, result));
     }
 

@@ -59,7 +59,8 @@ public final class Indexer implements AutoCloseable {
         garbageCollector = new GarbageCollector(config, controller, store, inventory);
         SegmentPublisher builder = new SegmentPublisher(cache, view, verifiedStore, garbageCollector::discardObjects);
         long maxPartBytes = maxBufferBytes / 2 / Task.Kind.REPAIR.getThreadCount();
-        PartitionRepairer repairer = new PartitionRepairer(controller, log, verifiedStore, builder, maxPartBytes);
+        PartitionRepairer repairer = new PartitionRepairer(
+                controller, log, verifiedStore, builder, config.settings().backupLocation(), maxPartBytes);
         monitor = new FlushMonitor(config, view);
         probe = new FlushProbe(config.dataDirectory(), view, log, store);
         controller.addReportContributor(report -> report.setIndexerState(monitor.updateState()));

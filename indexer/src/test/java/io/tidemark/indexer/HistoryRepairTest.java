@@ -37,9 +37,10 @@ class HistoryRepairTest extends RepairFixture {
     }
 
     @Test
-    void keepsTheHistorySegmentOfARebuiltMerge() throws Exception {
+    void rebuildsAMergeWithItsHistorySegment() throws Exception {
         upsertDocuments();
         flushLog();
+        writeCheckpoint();
         truncateLog();
         upsertDocuments();
         flushLog();
@@ -50,7 +51,7 @@ class HistoryRepairTest extends RepairFixture {
         startIndexer();
 
         verifyAllSnapshots(rowCount);
-        assertThat(listHistorySegments()).isNotEmpty().isEqualTo(history);
+        assertThat(listHistorySegments()).isNotEmpty().hasSameSizeAs(history);
     }
 
     @Test
@@ -95,7 +96,7 @@ class HistoryRepairTest extends RepairFixture {
         upsertDocuments();
         flushLog();
         truncateLog();
-        Map<Path, byte[]> copy = copyStoreWithCatalog();
+        Map<Path, byte[]> copy = copyStore();
         commitOperations(IntStream.range(0, HISTORY_ROW_COUNT)
                 .mapToObj(document -> createOperation(document).setIsDelete(true)));
         flushLog();
@@ -117,7 +118,7 @@ class HistoryRepairTest extends RepairFixture {
         }
         stopIndexer();
         truncateLog();
-        Map<Path, byte[]> copy = copyStoreWithCatalog();
+        Map<Path, byte[]> copy = copyStore();
         upsertDocuments();
         flushLog();
         assertThat(listSegments()).hasSize(2);
@@ -138,7 +139,7 @@ class HistoryRepairTest extends RepairFixture {
         }
         stopIndexer();
         truncateLog();
-        Map<Path, byte[]> copy = precedesUpgrade ? copyStoreWithCatalog() : copyStore();
+        Map<Path, byte[]> copy = copyStore();
         upsertDocuments();
         flushLog();
         assertThat(listHistorySegments()).hasSizeLessThan(32);
@@ -148,9 +149,10 @@ class HistoryRepairTest extends RepairFixture {
     }
 
     @Test
-    void omitsTheRowsOfOtherSegmentsFromARangeWithoutMergeRecords() throws Exception {
+    void rebuildsOneOfTwoOverlappingHistorySegments() throws Exception {
         commitOperations(IntStream.range(2000, 9000).mapToObj(RepairFixture::createUpsert));
         flushLog();
+        writeCheckpoint();
         truncateLog();
         for (int edit = 0; edit < 3; edit++) {
             upsertDocuments();
@@ -161,12 +163,27 @@ class HistoryRepairTest extends RepairFixture {
         assertThat(listSegments()).hasSize(1);
         assertThat(listHistorySegments()).hasSize(2);
         long rowCount = countRows();
-        deleteCopies();
-        controller.hasLineage = false;
+        wipeIndexer();
         Files.delete(getObject(listHistorySegments().getLast(), "rows"));
         startIndexer();
 
         verifyAllSnapshots(rowCount);
+    }
+
+    @Test
+    void aLostHistorySegmentBlocksNoFlushAndExpires() throws Exception {
+        upsertDocuments();
+        upsertDocuments();
+        flushLog();
+        loseObject(listHistorySegments().getFirst(), "rows");
+        waitUntilLost();
+        commitOperations(Stream.of(createPatch(1)));
+        cluster.waitUntilFlushed();
+
+        controller.snapshotRetentionMicros = 0;
+
+        AWAIT.until(this::isStoreValid);
+        assertThat(cluster.readDocuments(0, cluster.log.getLatestTs())).hasSize(FakeCluster.DOCUMENT_COUNT);
     }
 
     /** The second restore repeats edits that were themselves repairs. */

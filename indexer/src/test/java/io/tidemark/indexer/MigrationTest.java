@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.Role;
-import io.tidemark.api.proto.AcceptLoss;
 import io.tidemark.api.proto.BeginAttempt;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
@@ -14,9 +13,10 @@ import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.index.migration.LegacySegments;
+import io.tidemark.indexer.checkpoint.CheckpointWriter;
+import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.indexer.store.ObjectKeys;
 import java.io.ByteArrayInputStream;
@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +126,13 @@ class MigrationTest {
 
     @Test
     void repairsAStoreThatIsRestoredFromBeforeTheMigration() throws Exception {
+        new CheckpointWriter(controller, cluster.store, directory, Duration.ZERO).updateCheckpoint();
+        // The timestamp does not advance, so the indexer overwrites that key.
+        Checkpoints.writeCheckpoint(
+                cluster.store,
+                cluster.log.getLatestTs() - 1,
+                Checkpoints.readNewest(cluster.store, _ -> {}),
+                directory);
         startIndexer();
         waitUntilMigrated();
         stopIndexer();
@@ -137,21 +145,14 @@ class MigrationTest {
     }
 
     @Test
-    void migratesADamagedTextFileOnlyAfterItsLossIsAccepted() throws Exception {
-        long lostThroughTs = controller.listSegments().getFirst().getThroughTs();
-        FakeCluster.corruptFile(directory.resolve("store").resolve(OLDEST_SEGMENT + ".text"));
+    void migratesADamagedTextFileOnlyAfterItIsRestored() throws Exception {
+        String key = OLDEST_SEGMENT + ".text";
+        FakeCluster.corruptFile(directory.resolve("store").resolve(key));
         startIndexer();
         AWAIT.until(() -> DamagedSegment.listSegments(controller).stream().anyMatch(DamagedSegment::isLost));
-        submitCommand(Command.newBuilder().setAcceptLoss(AcceptLoss.newBuilder().addSegmentNames(OLDEST_SEGMENT)));
+        Files.write(directory.resolve("store").resolve(key), legacyObjects.get(key));
         waitUntilMigrated();
-        long latestTs = cluster.log.getLatestTs();
-        assertThat(cluster.readDocuments(0, latestTs))
-                .isNotEmpty()
-                .map(StoredDocument::getCommitTs)
-                .isEqualTo(cluster.listDocuments(latestTs).stream()
-                        .map(StoredDocument::getCommitTs)
-                        .filter(commitTs -> commitTs > lostThroughTs)
-                        .toList());
+        cluster.verifySnapshots();
     }
 
     private void startIndexer() throws IOException {

@@ -16,7 +16,6 @@ import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.checkpoint.CheckpointWriter;
-import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.indexer.store.SegmentCache;
@@ -28,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -45,6 +45,7 @@ abstract class RepairFixture {
     Path directory;
 
     private final List<Indexer> indexers = new ArrayList<>();
+    private int nextFiller = FakeCluster.DOCUMENT_COUNT;
     FakeCluster cluster;
     StateMachineController controller;
 
@@ -52,6 +53,7 @@ abstract class RepairFixture {
     void createCluster() throws IOException {
         cluster = new FakeCluster(directory, new StateMachineController(2));
         controller = (StateMachineController) cluster.controller;
+        controller.changes = cluster.log.changes;
     }
 
     @AfterEach
@@ -135,28 +137,23 @@ abstract class RepairFixture {
         }
     }
 
+    /** The indexer may have stopped before it wrote the checkpoint of its last flush. */
+    void writeCheckpoint() throws IOException {
+        new CheckpointWriter(controller, cluster.store, directory, Duration.ZERO).updateCheckpoint();
+    }
+
     Map<Path, byte[]> copyStore() throws IOException {
+        writeCheckpoint();
         Map<Path, byte[]> copy = new HashMap<>();
-        for (String key : cluster.store.listKeys(ObjectKeys.PREFIX)) {
+        for (String key : cluster.store.listKeys("")) {
             Path file = directory.resolve("store").resolve(key);
             copy.put(file, Files.readAllBytes(file));
         }
         return copy;
     }
 
-    /** The indexer may have stopped before it wrote the checkpoint of its last flush. */
-    Map<Path, byte[]> copyStoreWithCatalog() throws IOException {
-        new CheckpointWriter(controller, cluster.store, directory, Duration.ZERO).updateCheckpoint();
-        Map<Path, byte[]> copy = copyStore();
-        Path catalog = directory
-                .resolve("store")
-                .resolve(Checkpoints.listKeys(cluster.store).getLast());
-        copy.put(catalog, Files.readAllBytes(catalog));
-        return copy;
-    }
-
     void restoreStore(Map<Path, byte[]> copy) throws IOException {
-        cluster.store.deleteObjects(cluster.store.listKeys(ObjectKeys.PREFIX));
+        cluster.store.deleteObjects(cluster.store.listKeys(""));
         for (Map.Entry<Path, byte[]> file : copy.entrySet()) {
             Files.write(file.getKey(), file.getValue());
         }
@@ -220,6 +217,37 @@ abstract class RepairFixture {
     void verifyRepair() throws Exception {
         AWAIT.until(this::isStoreValid);
         cluster.verifySnapshots();
-        assertThat(controller.getManifest(0).getLossTs()).isZero();
+    }
+
+    /** Decreasing values of {@code fillerCount} keep the segments from being merged. */
+    @CanIgnoreReturnValue
+    SegmentInfo flushSegment(int fillerCount, Operation.Builder... operations) throws Exception {
+        int segmentCount = listSegments().size();
+        commitOperations(Stream.concat(
+                Stream.of(operations),
+                IntStream.range(nextFiller, nextFiller + fillerCount).mapToObj(RepairFixture::createUpsert)));
+        nextFiller += fillerCount;
+        flushLog();
+        assertThat(listSegments()).hasSize(segmentCount + 1);
+        return listSegments().getLast();
+    }
+
+    void repairRestoredCopy(Map<Path, byte[]> copy) throws IOException {
+        wipeIndexer();
+        restoreStore(copy);
+        startIndexer();
+        AWAIT.until(() -> isStoreValid() || !listLostSegments().isEmpty());
+    }
+
+    static Operation.Builder createPatch(int document) {
+        return createOperation(document).setIsPatch(true);
+    }
+
+    /** Makes a merge replace {@code segment}, which has at most 3,000 rows, without changing a document that tests read. */
+    void mergeWithFillers(SegmentInfo segment) throws Exception {
+        commitOperations(IntStream.range(nextFiller, nextFiller + 1000).mapToObj(RepairFixture::createUpsert));
+        nextFiller += 1000;
+        flushLog();
+        assertThat(listSegments()).doesNotContain(segment);
     }
 }

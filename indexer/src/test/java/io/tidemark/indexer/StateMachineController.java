@@ -1,5 +1,6 @@
 package io.tidemark.indexer;
 
+import io.tidemark.api.log.LogClient.Change;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
@@ -14,22 +15,21 @@ import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.state.ControllerState;
 import io.tidemark.indexer.fake.FakeCluster;
-import io.tidemark.node.Settings;
 import io.tidemark.testsupport.FakeController;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A fake controller whose manifests, damage records and garbage come from the real state machine. */
 public final class StateMachineController extends FakeController {
     /** While this is large, no history segment expires and no replaced object becomes garbage. */
     volatile long snapshotRetentionMicros = Integer.MAX_VALUE;
 
-    /** False stands for merge records that have expired, or that release 0.4.0 did not write. */
-    volatile boolean hasLineage = true;
-
     /** While this is true, commands are applied as those of release 0.4.0. */
     volatile boolean isLegacy;
+
+    /** The whole log, or null if every partition may have truncated records. */
+    volatile @Nullable List<Change> changes;
 
     private final ControllerState state;
 
@@ -43,10 +43,6 @@ public final class StateMachineController extends FakeController {
     public synchronized CompletableFuture<CommandResult> submitCommand(Command command) {
         commands.add(command);
         long ts = getLatestCut().getTs() + 1;
-        Command.Builder applied = command.toBuilder();
-        if (isLegacy && command.hasEditManifests()) {
-            applied.getEditManifestsBuilder().getEditsBuilderList().forEach(edit -> edit.setRecordsFullLineage(false));
-        }
         Entry entry = Entry.newBuilder()
                 .setFormatVersion(isLegacy ? 1 : 0)
                 .setClockTs(ts)
@@ -55,7 +51,7 @@ public final class StateMachineController extends FakeController {
                 .addCommands(IdentifiedCommand.newBuilder()
                         .setId(CommandId.newBuilder().setRequestId(commands.size()))
                         .setIssuedTs(ts)
-                        .setCommand(applied))
+                        .setCommand(command))
                 .build();
         Reply reply = state.applyEntry(1, entry).replies().getFirst();
         return reply.hasFailure()
@@ -71,13 +67,10 @@ public final class StateMachineController extends FakeController {
 
     @Override
     public synchronized CompletableFuture<Garbage> getGarbage(boolean includeReferences) {
-        Garbage garbage = state.listGarbage(
-                Request.GetGarbage.newBuilder()
-                        .setIncludeReferences(includeReferences)
-                        .build(),
-                Settings.parseOverrides(Map.of()));
-        return CompletableFuture.completedFuture(
-                hasLineage ? garbage : garbage.toBuilder().clearDamagedLineage().build());
+        Garbage garbage = state.listGarbage(Request.GetGarbage.newBuilder()
+                .setIncludeReferences(includeReferences)
+                .build());
+        return CompletableFuture.completedFuture(garbage);
     }
 
     @Override
@@ -96,5 +89,15 @@ public final class StateMachineController extends FakeController {
                         .setPartitionCount(getPartitionCount())
                         .build())
                 .toList();
+    }
+
+    @Override
+    public CompletableFuture<Long> findPartitionIdleThroughTs(int partition, long afterTs) {
+        boolean hasTruncatedWrite = changes == null
+                || changes.stream()
+                        .filter(change -> change.commitTs() > afterTs && change.commitTs() <= getLogTruncatedTs())
+                        .flatMap(change -> change.record().getOperationsList().stream())
+                        .anyMatch(operation -> operation.getPartition() == partition);
+        return CompletableFuture.completedFuture(hasTruncatedWrite ? afterTs : Math.max(afterTs, getLogTruncatedTs()));
     }
 }

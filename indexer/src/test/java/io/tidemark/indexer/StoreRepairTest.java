@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.Role;
-import io.tidemark.api.proto.AcceptLoss;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.DamagedObject;
 import io.tidemark.api.proto.PartitionManifest;
@@ -33,7 +32,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +41,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damages the store under a real indexer, whose workload has deletes, patches and client versions. */
@@ -268,30 +265,6 @@ class StoreRepairTest extends RepairFixture {
                 .isPresent();
 
         AWAIT.until(() -> listSegments().isEmpty());
-        assertThat(controller.getManifest(0).getLossTs()).isZero();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"text, false", "rows, false", "rows, true"})
-    void anAcceptedLossRevivesDocumentsOnlyOnRequest(String extension, boolean keepsOlderDocuments) throws Exception {
-        List<StoredDocument> olderDocuments = cluster.readDocuments(0, cluster.log.getLatestTs());
-        SegmentInfo segment = writeNewerSegment();
-        List<StoredDocument> unchangedDocuments = new ArrayList<>(olderDocuments);
-        assertThat(unchangedDocuments.retainAll(cluster.listDocuments(cluster.log.getLatestTs())))
-                .isTrue();
-        loseObject(segment, extension);
-        waitUntilLost();
-
-        submitCommand(Command.newBuilder()
-                .setAcceptLoss(AcceptLoss.newBuilder()
-                        .addSegmentNames(segment.getName())
-                        .setKeepsOlderDocuments(keepsOlderDocuments)));
-        AWAIT.until(this::isStoreValid);
-
-        List<StoredDocument> expected =
-                extension.equals("text") ? unchangedDocuments : keepsOlderDocuments ? olderDocuments : List.of();
-        assertThat(cluster.readDocuments(0, cluster.log.getLatestTs())).isEqualTo(expected);
-        assertThat(controller.getManifest(0).getGcHorizonTs()).isGreaterThan(segment.getThroughTs());
     }
 
     /** After a return to a backup, the log nodes may have compacted a range that the controllers retain. */
@@ -308,7 +281,7 @@ class StoreRepairTest extends RepairFixture {
     }
 
     @Test
-    void rebuildsFromMergeInputsIfTheLogNodesHaveCompactedTheRange() throws Exception {
+    void rebuildsFromACheckpointIfTheLogNodesHaveCompactedTheRange() throws Exception {
         long compactedTs = commitOperations(IntStream.range(0, 100).mapToObj(RepairFixture::createUpsert));
         flushLog();
         Map<Path, byte[]> copy = copyStore();

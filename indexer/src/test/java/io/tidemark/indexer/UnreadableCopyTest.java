@@ -14,7 +14,6 @@ import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.indexer.store.SegmentCache;
 import io.tidemark.integrity.CacheUploader;
 import io.tidemark.integrity.VerifiedStore;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -88,7 +87,6 @@ class UnreadableCopyTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "unreadable_copy_of_lost_object", message = "the repairable segments")
     void nodeWithAnUnreadableCopyStopsOfferingARepair() throws IOException {
         controller
                 .submitCommand(Command.newBuilder()

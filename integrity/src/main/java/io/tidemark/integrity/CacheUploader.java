@@ -4,6 +4,7 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.index.segment.UnreadableFileException;
 import io.tidemark.node.EventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +12,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -34,6 +37,9 @@ public final class CacheUploader implements AutoCloseable {
     private final EventLoop scanLoop = new EventLoop("cache-repair-scan");
 
     private final EventLoop uploadLoop = new EventLoop("cache-repair-upload");
+    /** Their uploads are retried, but do not keep a segment from being declared lost. */
+    private final Set<SegmentObject> unreadableObjects = ConcurrentHashMap.newKeySet();
+
     private volatile List<SegmentObject> pendingObjects = List.of();
     private long nextUploadNanos = System.nanoTime();
 
@@ -48,6 +54,7 @@ public final class CacheUploader implements AutoCloseable {
         this.cacheDirectory = cacheDirectory;
         this.partitions = partitions;
         controller.addReportContributor(report -> report.addAllRepairableSegments(pendingObjects.stream()
+                .filter(object -> !unreadableObjects.contains(object))
                 .map(SegmentObject::segmentName)
                 .distinct()
                 .toList()));
@@ -72,6 +79,7 @@ public final class CacheUploader implements AutoCloseable {
             return;
         }
         List<SegmentObject> objects = new ArrayList<>(pendingObjects);
+        unreadableObjects.retainAll(objects);
         // In random orders, the replicas of a partition mostly upload different objects.
         Collections.shuffle(objects);
         for (SegmentObject object : objects) {
@@ -83,6 +91,9 @@ public final class CacheUploader implements AutoCloseable {
                 LOG.info("{}", e.getMessage());
                 nextUploadNanos = System.nanoTime() + RETRY_DELAY_NANOS;
             } catch (IOException e) {
+                if (e instanceof UnreadableFileException) {
+                    unreadableObjects.add(object);
+                }
                 LOG.warn("Cannot repair object {} from this node's cache: {}", object.getKey(), e.toString());
                 nextUploadNanos = System.nanoTime() + RETRY_DELAY_NANOS;
                 return;

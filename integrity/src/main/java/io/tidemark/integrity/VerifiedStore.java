@@ -212,7 +212,7 @@ public final class VerifiedStore {
     }
 
     /** Replaces a damaged object with the copy in {@code directory}, if that is valid. */
-    void repairObject(SegmentObject object, Path directory) throws IOException {
+    public void repairObject(SegmentObject object, Path directory) throws IOException {
         uploadCopy(object, directory);
         deleteIfUnreferenced(object);
     }

@@ -28,6 +28,7 @@ import java.util.regex.Pattern;
  * @param readersPerMerger a query with more readers is divided between the brokers
  * @param maxDeltaRowCount the delta size at which a partition refuses writes
  * @param minFreeDiskBytes the free space below which a disk is low; 0 to derive it from the disk's size
+ * @param backupLocation a backup that repairs may read, or an empty string
  */
 public record Settings(
         Duration snapshotRetention,
@@ -43,7 +44,8 @@ public record Settings(
         int initialLogNodeCount,
         int readersPerMerger,
         int maxDeltaRowCount,
-        long minFreeDiskBytes) {
+        long minFreeDiskBytes,
+        String backupLocation) {
     /** The log completes a copy of the store that is at most {@code log_retention} less two of these old. */
     public static final Duration STORE_COPY_MARGIN = Duration.ofMinutes(1);
     /**
@@ -71,7 +73,8 @@ public record Settings(
             Map.entry("initial_log_node_count", "3"),
             Map.entry("readers_per_merger", "16"),
             Map.entry("max_delta_row_count", "50000000"),
-            Map.entry("min_free_disk_mib", "auto"));
+            Map.entry("min_free_disk_mib", "auto"),
+            Map.entry("backup_location", ""));
 
     /** Throws {@link IllegalArgumentException} for an unknown key or a malformed value. */
     public static Settings parseOverrides(Map<String, String> overrides) {
@@ -96,9 +99,8 @@ public record Settings(
                 getCount(values, "initial_log_node_count"),
                 getCount(values, "readers_per_merger"),
                 getCount(values, "max_delta_row_count"),
-                "auto".equals(values.get("min_free_disk_mib"))
-                        ? 0
-                        : (long) getCount(values, "min_free_disk_mib") << 20);
+                "auto".equals(values.get("min_free_disk_mib")) ? 0 : (long) getCount(values, "min_free_disk_mib") << 20,
+                getLocation(values, "backup_location"));
     }
 
     public static Duration parseDuration(String name, String text) {
@@ -190,6 +192,15 @@ public record Settings(
 
     private static Duration getDuration(Map<String, String> values, String key) {
         return parseDuration(key, values.getOrDefault(key, ""));
+    }
+
+    private static String getLocation(Map<String, String> values, String key) {
+        String text = values.getOrDefault(key, "");
+        if (text.contains("://") && !text.startsWith("s3://")) {
+            throw new IllegalArgumentException(
+                    key + " must be s3://BUCKET/PREFIX or a directory, but is '" + text + "'");
+        }
+        return text;
     }
 
     private static int getCount(Map<String, String> values, String key) {

@@ -41,6 +41,11 @@ public interface ControllerClient {
         return CompletableFuture.completedFuture(afterTs);
     }
 
+    /** As {@link #findIdleThroughTs}, for all records of a partition. It needs no pin. */
+    default CompletableFuture<Long> findPartitionIdleThroughTs(int partition, long afterTs) {
+        return CompletableFuture.completedFuture(afterTs);
+    }
+
     /** Returns the timestamp of a cut that was proposed after this call began, once the view includes it. */
     CompletableFuture<Long> requestFreshCut();
 

@@ -68,11 +68,6 @@ public record DamagedSegment(int partition, SegmentInfo info, SegmentDamage dama
         return damage.getState() != SegmentDamage.State.REPAIRING;
     }
 
-    /** Returns the end of the range of writes that an acceptance discards. A patch is lost with its document. */
-    public long getLostThroughTs() {
-        return Math.max(info.getThroughTs(), damage.getLastPatchTs());
-    }
-
     /** Returns true if {@link #streamCollections} is empty, without scanning the catalog where possible. */
     public boolean hasOnlyDroppedCollections(ClusterView view) {
         return SegmentCollections.hasIds(info)

@@ -11,7 +11,6 @@ import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.Responses;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,7 +46,7 @@ public final class DamageWriter {
             json.writeNumberProperty("partition", segment.partition());
             writeState(json, segment);
             json.writeNumberProperty("after_ts", info.getAfterTs());
-            json.writeNumberProperty("through_ts", segment.getLostThroughTs());
+            json.writeNumberProperty("through_ts", info.getThroughTs());
             json.writeNumberProperty("row_count", info.getRowCount());
             json.writeBooleanProperty("history_only", segment.isHistory());
             json.writeNumberProperty(
@@ -78,6 +77,6 @@ public final class DamageWriter {
     }
 
     private static void writeState(JsonGenerator json, DamagedSegment segment) {
-        json.writeStringProperty("state", segment.damage().getState().name().toLowerCase(Locale.ROOT));
+        json.writeStringProperty("state", segment.isLost() ? "lost" : "repairing");
     }
 }

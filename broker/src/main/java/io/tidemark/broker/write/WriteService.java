@@ -151,12 +151,19 @@ public final class WriteService {
     private Collection bindCollection(String name, WriteRequest request, Deadline deadline) {
         Collection collection = collections.getCollection(name, deadline);
         try {
-            request.bindCollection(collection);
+            bindIfWritable(request, collection);
         } catch (TidemarkException _) {
             collection = collections.getCurrentCollection(name, deadline);
-            request.bindCollection(collection);
+            bindIfWritable(request, collection);
         }
         return collection;
+    }
+
+    private void bindIfWritable(WriteRequest request, Collection collection) {
+        request.bindCollection(collection);
+        if (!request.operations().isEmpty()) {
+            LostSegmentGate.checkCollection(collection, view);
+        }
     }
 
     private WriteRecord createRecord(Collection collection, WriteRequest request, PatchCheck check) {

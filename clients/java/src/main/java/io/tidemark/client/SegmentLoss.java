@@ -19,13 +19,5 @@ public record SegmentLoss(
         long olderRowCount,
         List<String> collections,
         List<String> stoppedNodes) {
-    /** What becomes of the rows that {@link #olderRowCount} counts. */
-    public enum OlderDocuments {
-        /** No deleted or replaced document reappears, but intact ones are deleted too. */
-        DELETE,
-        /** Documents that the segment deleted or replaced reappear in their older version. */
-        KEEP
-    }
-
     record Listing(List<SegmentLoss> losses) {}
 }

@@ -7,7 +7,6 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -329,18 +328,6 @@ public final class TidemarkClient implements AutoCloseable {
     public List<SegmentLoss> listLosses() {
         return executeRepeatable("GET", "/v1/admin/losses", null, SegmentLoss.Listing.class)
                 .losses();
-    }
-
-    /** @param olderDocuments required if a segment has {@linkplain SegmentLoss#olderRowCount older rows} */
-    public void acceptLoss(List<String> segments, SegmentLoss.@Nullable OlderDocuments olderDocuments) {
-        Map<String, Object> body = olderDocuments == null
-                ? Map.of("segments", segments)
-                : Map.of(
-                        "segments",
-                        segments,
-                        "older_documents",
-                        olderDocuments.name().toLowerCase(Locale.ROOT));
-        executeRepeatable("POST", "/v1/admin/accept-loss", body, JsonNode.class);
     }
 
     public ClusterStatus getStatus() {

@@ -123,7 +123,6 @@ class OpenApiTest {
         callOperation("set_indexing", "", "{'paused': false}");
         callOperation("drain_node", "", "{'node': '" + reader + "', 'draining': false}");
         callOperation("list_losses", "", "");
-        callOperation("accept_loss", "", "{'segments': [], 'older_documents': 'keep'}");
         callOperation("set_replicas", "", "{'keyword': 1, 'vector': 1}");
         callOperation("set_log_shards", "", "{'count': " + status.get("log_shard_count") + "}");
         assertThat(api.callOperation("replace_member", "", "{}").statusCode()).isEqualTo(400);

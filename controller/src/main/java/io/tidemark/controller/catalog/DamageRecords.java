@@ -1,11 +1,8 @@
 package io.tidemark.controller.catalog;
 
-import io.tidemark.api.ErrorCode;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.SegmentObject;
-import io.tidemark.api.proto.AcceptLoss;
 import io.tidemark.api.proto.DamagedObject;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
@@ -15,13 +12,15 @@ import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
- * The transitions of a manifest's damage records: REPAIRING to LOST by an indexer's report, LOST to LOSS_ACCEPTED by an
- * operator, and back to REPAIRING when another object is damaged, because an acceptance covers only what was listed. A
- * later patch returns it to LOST for the same reason. A record is removed with its last damaged object or with its segment.
+ * The transitions of a manifest's damage records.
+ *
+ * <ul>
+ *   <li>None or LOST to REPAIRING: another object of the segment is reported as damaged.
+ *   <li>REPAIRING to LOST: an indexer has found no source for a repair.
+ *   <li>Any state to none: the last damaged object is valid again, or the segment leaves the manifest.
+ * </ul>
  */
 public final class DamageRecords {
     private DamageRecords() {}
@@ -45,13 +44,10 @@ public final class DamageRecords {
                     .count();
             SegmentDamage.Builder damage = previous.toBuilder().clearObjects().addAllObjects(objects);
             if (newCount > 0) {
-                damage.clearState().clearKeepsOlderDocuments();
+                damage.clearState();
                 updated.setDetectedDamageCount(updated.getDetectedDamageCount() + newCount);
-            } else if ((previous.getState() == SegmentDamage.State.REPAIRING
-                            || report.getLastPatchTs() > previous.getLastPatchTs())
-                    && report.getLostSegmentsList().contains(segment.getName())) {
-                damage.setState(SegmentDamage.State.LOST)
-                        .setLastPatchTs(Math.max(previous.getLastPatchTs(), report.getLastPatchTs()));
+            } else if (report.getLostSegmentsList().contains(segment.getName())) {
+                damage.setState(SegmentDamage.State.LOST);
             }
             if (!objects.isEmpty()) {
                 updated.addDamage(damage);
@@ -76,53 +72,7 @@ public final class DamageRecords {
         return objects.stream().filter(object -> object.getKey().equals(key)).findFirst();
     }
 
-    public static void checkLost(List<PartitionManifest> manifests, AcceptLoss command) {
-        Set<String> lostNames = manifests.stream()
-                .flatMap(manifest -> DamagedSegment.listSegments(manifest).stream())
-                .filter(DamagedSegment::isLost)
-                .map(segment -> segment.info().getName())
-                .collect(Collectors.toSet());
-        for (String name : command.getSegmentNamesList()) {
-            if (!lostNames.contains(name)) {
-                throw new TidemarkException(
-                        ErrorCode.INVALID_REQUEST,
-                        "Segment '" + name + "' is not lost, so no loss was accepted; list the lost segments again");
-            }
-        }
-    }
-
-    /** Refuses a choice for the older documents that {@link #acceptLoss} would ignore. */
-    public static void checkChoice(PartitionManifest manifest, AcceptLoss command) {
-        for (DamagedSegment segment : DamagedSegment.listSegments(manifest)) {
-            SegmentDamage damage = segment.damage();
-            if (command.getRejectsConflictingChoice()
-                    && command.getSegmentNamesList().contains(damage.getSegmentName())
-                    && damage.getState() == SegmentDamage.State.LOSS_ACCEPTED
-                    && damage.getKeepsOlderDocuments() != command.getKeepsOlderDocuments()
-                    && !segment.listUnresolvedSegments(manifest).isEmpty()) {
-                throw new TidemarkException(
-                        ErrorCode.INVALID_REQUEST,
-                        "The loss of segment '" + damage.getSegmentName()
-                                + "' was already accepted with older_documents="
-                                + (damage.getKeepsOlderDocuments() ? "keep" : "delete")
-                                + ", which is final. This request changed nothing; name only the other segments to accept them");
-            }
-        }
-    }
-
-    /** The first acceptance decides, because an indexer may already be applying it. */
-    public static PartitionManifest acceptLoss(PartitionManifest manifest, AcceptLoss command) {
-        PartitionManifest.Builder updated = manifest.toBuilder();
-        for (SegmentDamage.Builder damage : updated.getDamageBuilderList()) {
-            if (damage.getState() == SegmentDamage.State.LOST
-                    && command.getSegmentNamesList().contains(damage.getSegmentName())) {
-                damage.setState(SegmentDamage.State.LOSS_ACCEPTED)
-                        .setKeepsOlderDocuments(command.getKeepsOlderDocuments());
-            }
-        }
-        return updated.build();
-    }
-
+    /** Records the loss in an edit of release 0.4.0 or 0.5.0. No later release submits such an edit. */
     static PartitionManifest applyHorizons(PartitionManifest manifest, ManifestEdit edit, long ts) {
         PartitionManifest.Builder updated = manifest.toBuilder();
         if (edit.hasLoss()) {

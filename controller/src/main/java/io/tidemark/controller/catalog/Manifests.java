@@ -19,16 +19,14 @@ public final class Manifests {
             Comparator.comparing(Manifests::isHistory).thenComparingLong(SegmentInfo::getAfterTs);
 
     private final ObjectLedger ledger;
-    private final MergeLineage lineage;
     private final List<PartitionManifest> manifests;
     private long version;
     private long mergeCount;
     /** A lower bound on every {@code expires_ts}, so that most cuts scan no segments. */
     private long nextExpiryTs;
 
-    public Manifests(StateSnapshot snapshot, ObjectLedger ledger, MergeLineage lineage) {
+    public Manifests(StateSnapshot snapshot, ObjectLedger ledger) {
         this.ledger = ledger;
-        this.lineage = lineage;
         manifests = new ArrayList<>(snapshot.getView().getManifestsList());
         version = snapshot.getView().getCut().getManifestVersion();
         mergeCount = snapshot.getMergeCount();
@@ -69,7 +67,6 @@ public final class Manifests {
             mergeCount++;
         }
         newSegments.forEach(this::trackExpiry);
-        lineage.recordEdit(edit, manifest, ts);
         replaceManifest(DamageRecords.applyHorizons(edited, edit, ts), ts, changes);
         return true;
     }

@@ -10,7 +10,6 @@ import io.tidemark.controller.proto.StateSnapshot;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -104,10 +103,9 @@ public final class ObjectLedger {
     }
 
     /** The page starts at another key for each {@code throughTs}, so keys that cannot be deleted hide no others. */
-    public List<String> listGarbageKeys(long throughTs, Set<String> heldSegmentNames) {
+    public List<String> listGarbageKeys(long throughTs) {
         List<String> keys = retiredObjects.values().stream()
-                .filter(object ->
-                        object.getRetiredTs() <= throughTs && !heldSegmentNames.contains(object.getSegmentName()))
+                .filter(object -> object.getRetiredTs() <= throughTs)
                 .map(StateSnapshot.RetiredObject::getKey)
                 .toList();
         if (keys.size() <= MAX_GARBAGE_KEY_COUNT) {

@@ -413,7 +413,7 @@ public final class ControllerMember {
                 case GET_PURGE -> reply.setPurge(assessErasures(committed).getPurge(request.getGetPurge()));
                 case GET_MANIFESTS ->
                     reply.setManifests(Reply.Manifests.newBuilder().addAllManifests(committed.listManifests()));
-                case GET_GARBAGE -> reply.setGarbage(committed.listGarbage(request.getGetGarbage(), config.settings()));
+                case GET_GARBAGE -> reply.setGarbage(committed.listGarbage(request.getGetGarbage()));
                 case KIND_NOT_SET ->
                     throw new TidemarkException(ErrorCode.INVALID_REQUEST, "The request's kind is missing or unknown");
             }

@@ -110,25 +110,25 @@ public record ErasureBlockers(
                 "The indexers have not rewritten the segments of partitions " + Arrays.toString(partitions));
     }
 
-    /** Damage in any partition can delay every step: it holds the log, the inputs of merges and the partition's rewrite. */
+    /** Damage in any partition can delay every step: it holds the log, earlier checkpoints and the partition's rewrite. */
     private void addDamagedPartitions(List<Blocker> blockers) {
         List<Integer> partitions = manifests.listManifests().stream()
                 .filter(manifest -> manifest.getDamageCount() > 0)
                 .map(PartitionManifest::getPartition)
                 .toList();
         if (!partitions.isEmpty()) {
-            blockers.addFirst(createBlocker(
-                    Kind.DAMAGE,
-                    "",
-                    "Partitions " + partitions + " have damaged segments, for whose repair old files are kept;"
-                            + " if `tidemark accept-loss` lists them, restore their objects or accept the loss"));
+            blockers.addFirst(
+                    createBlocker(
+                            Kind.DAMAGE,
+                            "",
+                            "Partitions " + partitions + " have damaged segments, for whose repair old files are kept;"
+                                    + " if they are lost, restore their objects, or drop or `tidemark recover` their collections"));
         }
     }
 
     private void addReplacedFiles(Erasure erasure, List<Blocker> blockers) {
         long objectCount = ledger.countRetiredObjects(erasure.getCleanupTs());
-        if (objectCount > 0
-                && new StoreCopyHold(retention, settings, latestTs).computeReleasedTs() < erasure.getCleanupTs()) {
+        if (objectCount > 0 && computeRetentionLimit(settings.computeStoreCopyHold()) < erasure.getCleanupTs()) {
             blockers.add(createBlocker(
                     Kind.OBJECT_STORE,
                     "",

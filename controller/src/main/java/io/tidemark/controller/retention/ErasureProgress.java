@@ -38,7 +38,7 @@ public final class ErasureProgress {
     }
 
     /**
-     * A deletion waits for the next erasure, for the retentions and the {@link StoreCopyHold}, and for the merges. The
+     * A deletion waits for the next erasure, for the retentions and the copy hold, and for the merges. The
      * first and the last each get half of the time that the others leave of {@code max_erasure_delay}.
      */
     private Duration computeScheduleInterval() {

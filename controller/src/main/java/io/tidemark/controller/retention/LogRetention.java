@@ -7,9 +7,7 @@ import io.tidemark.controller.proto.LogRetentionSnapshot;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.sequencer.CutLog;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -29,8 +27,6 @@ public final class LogRetention {
     private final HistoryRetention history;
     /** From a retained cut to the last timestamp at which it was the oldest that the store lacked. Values ascend too. */
     private final NavigableMap<Long, Long> unstoredTsByCutTs;
-    /** The last timestamp at which each segment was damaged. */
-    private final Map<String, Long> damagedTsBySegment;
 
     private boolean hasStoreHistory;
     private long restorableTs;
@@ -42,7 +38,6 @@ public final class LogRetention {
         this.history = history;
         LogRetentionSnapshot stored = snapshot.getLogRetention();
         unstoredTsByCutTs = new TreeMap<>(stored.getUnstoredTsByCutTsMap());
-        damagedTsBySegment = new TreeMap<>(stored.getDamagedTsBySegmentMap());
         hasStoreHistory = stored.getHasStoreHistory();
         restorableTs = stored.getRestorableTs();
         releasedDamageTs = stored.getReleasedDamageTs();
@@ -54,7 +49,6 @@ public final class LogRetention {
         long storedTs = hasStoreHistory ? manifests.computeMinimumFlushedTs() : 0;
         hasStoreHistory = true;
         for (DamagedSegment segment : listDamagedSegments()) {
-            damagedTsBySegment.put(segment.info().getName(), ts);
             // The patches of a history segment's range were resolved against older versions, which a rebuild needs too.
             long afterTs = segment.isHistory() ? 0 : segment.info().getAfterTs();
             if (cutLog.hasRecords(afterTs, segment.info().getThroughTs())) {
@@ -83,18 +77,12 @@ public final class LogRetention {
             restorableTs =
                     Math.max(restorableTs, history.computeRetentionLimit(verifiedTs, entry.getLogRetentionMicros()));
             unstoredTsByCutTs.values().removeIf(unstoredTs -> unstoredTs <= restorableTs);
-            damagedTsBySegment.values().removeIf(damagedTs -> damagedTs <= restorableTs);
         }
     }
 
     /** Returns a timestamp through which the store has had every record since {@link #restorableTs}. */
     public long computeTruncationLimit() {
         return unstoredTsByCutTs.isEmpty() ? restorableTs : Math.min(restorableTs, unstoredTsByCutTs.firstKey() - 1);
-    }
-
-    /** Returns false until the first entry that is not {@linkplain StoredFormat#isLegacy legacy}. */
-    public boolean hasStoreHistory() {
-        return hasStoreHistory;
     }
 
     public boolean isHeldByDamage() {
@@ -111,15 +99,9 @@ public final class LogRetention {
                 .anyMatch(segment -> !segment.isLost() || segment.damage().getDetectedTs() > releasedTs);
     }
 
-    /** Returns the segments that a copy from after {@link #restorableTs} may lack because they were damaged. */
-    public Set<String> listRecentlyDamagedSegments() {
-        return Set.copyOf(damagedTsBySegment.keySet());
-    }
-
     public void writeSnapshot(StateSnapshot.Builder snapshot) {
         snapshot.setLogRetention(LogRetentionSnapshot.newBuilder()
                 .putAllUnstoredTsByCutTs(unstoredTsByCutTs)
-                .putAllDamagedTsBySegment(damagedTsBySegment)
                 .setHasStoreHistory(hasStoreHistory)
                 .setRestorableTs(restorableTs)
                 .setReleasedDamageTs(releasedDamageTs));

@@ -1,5 +1,6 @@
 package io.tidemark.controller.sequencer;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -12,6 +13,7 @@ import io.tidemark.api.proto.ShardReport;
 import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.StateSnapshot;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,6 +41,9 @@ public final class CutLog {
     /** Each is kept until its deadline has passed. */
     private final Set<BatchRevocation> revocations;
 
+    /** By partition: no truncated record of the partition has a later timestamp. */
+    private final long[] truncatedWriteTimestamps;
+
     private long truncatedTs;
     /** Without the cut that is being applied, whose size is {@link #appendedBytes}. */
     private long logSizeBytes;
@@ -60,6 +65,12 @@ public final class CutLog {
         }
         snapshot.getCutsList().forEach(cut -> addCut(StoredFormat.parseCut(cut).getTs(), cut));
         truncatedTs = snapshot.getView().getLogTruncatedTs();
+        truncatedWriteTimestamps = new long[snapshot.getView().getGenesis().getPartitionCount()];
+        Arrays.setAll(
+                truncatedWriteTimestamps,
+                partition -> partition < snapshot.getTruncatedWriteTimestampsCount()
+                        ? snapshot.getTruncatedWriteTimestamps(partition)
+                        : truncatedTs);
         logSizeBytes = snapshot.getLogSizeBytes();
         revocations = new LinkedHashSet<>(snapshot.getBatchRevocationsList());
     }
@@ -192,11 +203,21 @@ public final class CutLog {
                         shard.toBuilder()
                                 .setTruncatedIndex(range.getLastIndex())
                                 .build());
+                if (range.getRecordCount() > 0) {
+                    BitSet.valueOf(range.getPartitions().asReadOnlyByteBuffer()).stream()
+                            .filter(partition -> partition < truncatedWriteTimestamps.length)
+                            .forEach(partition -> truncatedWriteTimestamps[partition] = cut.getTs());
+                }
             }
             truncatedTs = cut.getTs();
             serializedCutBytes -= bytes.size();
         }
         expiredCuts.clear();
+    }
+
+    /** Returns a timestamp of at least {@code afterTs}, such that the partition has no record in (afterTs, result]. */
+    public long findIdleThroughTs(int partition, long afterTs) {
+        return afterTs < truncatedWriteTimestamps[partition] ? afterTs : Math.max(afterTs, truncatedTs);
     }
 
     public Reply.Cuts readCuts(long afterTs, long latestTs) {
@@ -221,6 +242,7 @@ public final class CutLog {
                         shards.stream().map(LogShard::getNextSequence).toList())
                 .addAllBatchRevocations(revocations)
                 .addAllCuts(cutsByTs.values())
+                .addAllTruncatedWriteTimestamps(Longs.asList(truncatedWriteTimestamps))
                 .setLogSizeBytes(logSizeBytes);
     }
 

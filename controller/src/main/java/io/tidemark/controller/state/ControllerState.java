@@ -17,7 +17,6 @@ import io.tidemark.api.proto.Topology;
 import io.tidemark.controller.catalog.Catalog;
 import io.tidemark.controller.catalog.DamageRecords;
 import io.tidemark.controller.catalog.Manifests;
-import io.tidemark.controller.catalog.MergeLineage;
 import io.tidemark.controller.catalog.ObjectLedger;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.Genesis;
@@ -32,7 +31,6 @@ import io.tidemark.controller.retention.ErasureProgress;
 import io.tidemark.controller.retention.Erasures;
 import io.tidemark.controller.retention.HistoryRetention;
 import io.tidemark.controller.retention.LogRetention;
-import io.tidemark.controller.retention.StoreCopyHold;
 import io.tidemark.controller.sequencer.AttributeGrowthHistory;
 import io.tidemark.controller.sequencer.CollectionWriteRanges;
 import io.tidemark.controller.sequencer.CutLog;
@@ -49,7 +47,7 @@ import java.util.stream.Collectors;
 public final class ControllerState {
     /**
      * The current manifest serves every retained snapshot, so a replaced object is kept only for downloads that have
-     * begun and for a {@link StoreCopyHold}, and no pin holds it. See {@code journal/pinning.md}.
+     * begun and for the indexers' checkpoints, and no pin holds it. See {@code journal/pinning.md}.
      */
     private static final long REPLACED_OBJECT_LIFETIME_MICROS = 60_000_000;
 
@@ -57,7 +55,6 @@ public final class ControllerState {
     private final Catalog catalog;
     private final CutLog cutLog;
     private final ObjectLedger ledger;
-    private final MergeLineage lineage;
     private final Manifests manifests;
     private final HistoryRetention retention;
     private final LogRetention logRetention;
@@ -84,8 +81,7 @@ public final class ControllerState {
         catalog = new Catalog(snapshot, erasures::recordDrop);
         cutLog = new CutLog(snapshot);
         ledger = new ObjectLedger(snapshot);
-        lineage = new MergeLineage(snapshot);
-        manifests = new Manifests(snapshot, ledger, lineage);
+        manifests = new Manifests(snapshot, ledger);
         retention = new HistoryRetention(snapshot);
         logRetention = new LogRetention(snapshot, manifests, cutLog, retention);
         outcomes = new CommandOutcomes(snapshot);
@@ -118,9 +114,6 @@ public final class ControllerState {
         Cut cut = growthHistory.markConflicts(appendCut(entry), entry.getShardReportsList());
         long ts = cut.getTs();
         if (!StoredFormat.isLegacy(entry)) {
-            if (!logRetention.hasStoreHistory()) {
-                manifests.listManifests().forEach(manifest -> lineage.recordLegacyHistory(manifest, ts));
-            }
             logRetention.recordStoreState(ts);
             catalog.startDropHistory(retention.getGcHorizonTs());
         }
@@ -132,7 +125,7 @@ public final class ControllerState {
         for (IdentifiedCommand identified : entry.getCommandsList()) {
             replies.add(outcomes.executeOnce(identified, ts, command -> executeCommand(command, entry, ts, changes)));
         }
-        // An accepted loss can restore an older, larger version of a document.
+        // A loss that release 0.5.0 applied can restore an older, larger version of a document.
         if (!StoredFormat.isLegacy(entry)
                 && changes.getManifestsList().stream().anyMatch(manifest -> manifest.getLossTs() == ts)) {
             growthHistory.invalidateChecksBefore(ts);
@@ -180,7 +173,6 @@ public final class ControllerState {
         catalog.writeSnapshot(snapshot);
         cutLog.writeSnapshot(snapshot);
         ledger.writeSnapshot(snapshot);
-        lineage.writeSnapshot(snapshot);
         retention.writeSnapshot(snapshot);
         logRetention.writeSnapshot(snapshot);
         erasures.writeSnapshot(snapshot);
@@ -190,9 +182,12 @@ public final class ControllerState {
         return snapshot.build();
     }
 
-    /** Only a pin extends a feed beyond the log. */
     public long findIdleThroughTs(Request.FindIdleThroughTs request) {
         long afterTs = request.getAfterTs();
+        if (request.hasPartition()) {
+            return cutLog.findIdleThroughTs(request.getPartition(), afterTs);
+        }
+        // Only a pin extends a feed beyond the log.
         return retention.listPins().stream().anyMatch(pin -> pin.getSnapshotTs() <= afterTs)
                 ? writeRanges.findIdleThroughTs(request.getCollectionId(), afterTs, latestCut.getTs())
                 : afterTs;
@@ -203,18 +198,19 @@ public final class ControllerState {
     }
 
     /** Safe on a stale member too: garbage and orphans never become referenced again. */
-    public Garbage listGarbage(Request.GetGarbage request, Settings settings) {
+    public Garbage listGarbage(Request.GetGarbage request) {
         // A pin must not delay the erasure of what was deleted before its snapshot.
         long releasedTs = Math.max(
                 retention.getGcHorizonTs(), Math.min(retention.getUnpinnedHorizonTs(), erasures.getLatestCleanupTs()));
         long throughTs = Math.max(
                 releasedTs, retention.computeRetentionLimit(latestCut.getTs(), REPLACED_OBJECT_LIFETIME_MICROS));
-        Set<String> copiedNames = new StoreCopyHold(retention, settings, latestCut.getTs()).listHeldSegments(lineage);
-        Garbage.Builder garbage = Garbage.newBuilder().addAllObjectKeys(ledger.listGarbageKeys(throughTs, copiedNames));
+        Garbage.Builder garbage = Garbage.newBuilder().addAllObjectKeys(ledger.listGarbageKeys(throughTs));
         if (request.getIncludeReferences()) {
             ledger.writeReferences(garbage.addAllReferencedSegments(manifests.listSegmentNames()));
         }
-        lineage.withholdRepairSources(garbage, manifests.listManifests(), request);
+        manifests.listManifests().stream()
+                .filter(manifest -> manifest.getDamageCount() > 0)
+                .forEach(garbage::addDamagedManifests);
         return garbage.build();
     }
 
@@ -243,7 +239,7 @@ public final class ControllerState {
 
     /** Returns the memory of the state that grows with the log, and expires with it. */
     public long estimateRetainedHeapBytes() {
-        return cutLog.estimateHeapBytes() + lineage.estimateHeapBytes();
+        return cutLog.estimateHeapBytes();
     }
 
     public long getLatestTs() {
@@ -355,14 +351,6 @@ public final class ControllerState {
                 manifests.updateManifests(
                         manifest -> DamageRecords.applyReport(manifest, command.getReportDamage(), ts), ts, changes);
             case REPORT_INVENTORY -> logRetention.recordInventory(command.getReportInventory(), entry);
-            case ACCEPT_LOSS -> {
-                DamageRecords.checkLost(manifests.listManifests(), command.getAcceptLoss());
-                manifests
-                        .listManifests()
-                        .forEach(manifest -> DamageRecords.checkChoice(manifest, command.getAcceptLoss()));
-                manifests.updateManifests(
-                        manifest -> DamageRecords.acceptLoss(manifest, command.getAcceptLoss()), ts, changes);
-            }
             case KIND_NOT_SET ->
                 throw new TidemarkException(ErrorCode.INVALID_REQUEST, "The command's kind is missing or unknown");
         }
@@ -399,7 +387,6 @@ public final class ControllerState {
         if (!isHeld) {
             cutLog.truncateCuts(unpinnedTs);
             catalog.expireDrops(unpinnedTs);
-            lineage.expireRecords(truncationLimitTs, logRetention.listRecentlyDamagedSegments());
         }
     }
 

@@ -3,7 +3,6 @@ package io.tidemark.controller.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.proto.AcceptLoss;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.DamagedObject;
 import io.tidemark.api.proto.Garbage;
@@ -12,12 +11,10 @@ import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ReportDamage;
 import io.tidemark.api.proto.SegmentDamage;
-import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.controller.ControllerFixtures;
 import io.tidemark.controller.proto.CommandId;
 import io.tidemark.controller.proto.Entry;
-import io.tidemark.controller.proto.ErasureDecisions;
 import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.IdentifiedCommand;
 import io.tidemark.controller.proto.Reply;
@@ -25,17 +22,14 @@ import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.state.ControllerState;
 import io.tidemark.node.Settings;
 import io.tidemark.testsupport.ExpectedFailure;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** One record is flushed to a1-input and merged into a1-output. Every entry is applied to a restored snapshot. */
 class DamageRecordsTest {
-    private Settings settings = Settings.parseOverrides(Map.of());
+    private final Settings settings = Settings.parseOverrides(Map.of());
     private ControllerState state = ControllerState.createCluster(
             Genesis.newBuilder().setPartitionCount(2).build());
     private long clockTs = 1_800_000_000_000_000L;
@@ -57,18 +51,16 @@ class DamageRecordsTest {
     }
 
     @Test
-    void damageHoldsTheLogAndTheMergeInputsUntilItIsRepaired() {
+    void damageHoldsTheLogUntilItIsRepaired() {
         reportDamagedObject("a1-output.rows");
         runForMinutes(120);
         assertThat(isLogTruncated()).isFalse();
-        assertThat(getGarbage().getObjectKeysList()).isEmpty();
-        assertThat(getGarbage().getDamagedLineage(0).getInputs(0).getName()).isEqualTo("a1-input");
+        assertThat(getGarbage().getDamagedManifestsList()).containsExactly(state.getManifest(0));
 
         submitReport(ReportDamage.newBuilder().addValidKeys("a1-output.rows"));
         assertThat(getGarbage().getObjectKeysList()).containsExactly("a1-input.rows");
         runForMinutes(12);
         assertThat(isLogTruncated()).isTrue();
-        assertThat(state.buildSnapshot().getMergeRecordsList()).isEmpty();
     }
 
     @Test
@@ -90,107 +82,47 @@ class DamageRecordsTest {
     }
 
     @Test
-    void keepsTheInputsOfAMergeForACopyThatListedThem() {
-        mergeOldSegment();
-        assertThat(getGarbage().getObjectKeysList()).containsExactly("a1-input.rows");
-
-        runForMinutes(6);
-        assertThat(getGarbage().getObjectKeysList()).contains("a1-output.rows");
-    }
-
-    @Test
-    void keepsTheInputsOfAMergeForACopyWithAShortSnapshotRetention() {
-        settings = Settings.parseOverrides(Map.of("snapshot_retention", "5s"));
-        mergeOldSegment();
-        assertInputIsHeldForMinutes(3);
-    }
-
-    @Test
-    void keepsTheInputsOfAMergeForACopyWithATightErasureDelay() {
-        settings = Settings.parseOverrides(Map.of("max_erasure_delay", "15m"));
-        mergeOldSegment();
-        applyEdit(ManifestEdit.newBuilder().addRemovedSegments("a1-unlisted"));
-        applyEntry(Entry.newBuilder()
-                .setErasureDecisions(ErasureDecisions.newBuilder().setStartsScheduledErasure(true)));
-        assertInputIsHeldForMinutes(3);
-    }
-
-    @Test
-    void keepsTheInputsOfAMergeForACopyDuringAPurge() {
-        mergeOldSegment();
-        applyEdit(ManifestEdit.newBuilder().addRemovedSegments("a1-unlisted"));
-        executeCommand(Command.newBuilder().setStartPurge("tickets").build());
-        assertInputIsHeldForMinutes(3);
-    }
-
-    private void assertInputIsHeldForMinutes(int minuteCount) {
-        runForMinutes(minuteCount);
-        assertThat(getGarbage().getObjectKeysList())
-                .as("objects that a running copy has listed")
-                .doesNotContain("a1-output.rows");
-        runForMinutes(2);
-        assertThat(getGarbage().getObjectKeysList()).contains("a1-output.rows");
-    }
-
-    private void mergeOldSegment() {
-        runForMinutes(12);
-        SegmentInfo listed = state.getManifest(0).getSegments(0);
-        applyEdit(ManifestEdit.newBuilder()
-                .addRemovedSegments(listed.getName())
-                .addAddedSegments(listed.toBuilder().setName("a1-unlisted")));
-        runForMinutes(5);
-    }
-
-    @Test
     void ignoresAnObjectThatLeftTheManifest() {
         reportDamagedObject("a1-input.rows");
         assertThat(state.getManifest(0).getDamageList()).isEmpty();
     }
 
     @Test
-    void anAcceptanceCoversOnlyWhatWasLost() {
-        Command acceptance = Command.newBuilder()
-                .setAcceptLoss(AcceptLoss.newBuilder().addSegmentNames("a1-output"))
-                .build();
+    void aLostSegmentReturnsToRepairingOnlyForAnotherObject() {
         reportDamagedObject("a1-output.text");
-        assertThat(executeCommand(acceptance).getFailure().getMessage()).contains("'a1-output' is not lost");
         submitReport(ReportDamage.newBuilder().addLostSegments("a1-output"));
-        executeCommand(acceptance);
         reportDamagedObject("a1-output.text");
-        assertThat(state.getManifest(0).getDamage(0).getState()).isEqualTo(SegmentDamage.State.LOSS_ACCEPTED);
+        assertThat(state.getManifest(0).getDamage(0).getState()).isEqualTo(SegmentDamage.State.LOST);
 
         reportDamagedObject("a1-output.rows");
         assertThat(state.getManifest(0).getDamage(0).getState()).isEqualTo(SegmentDamage.State.REPAIRING);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void rejectsAnAcceptanceThatChangesTheChoiceForOlderDocuments(boolean keepsOlderDocuments) {
-        for (String name : List.of("a1-older", "a1-lost")) {
-            long afterTs = state.getManifest(0).getFlushedTs();
-            applyEdit(ManifestEdit.newBuilder()
-                    .setExpectedFlushedTs(afterTs)
-                    .setFlushedTs(state.getLatestTs())
-                    .addAddedSegments(ControllerFixtures.createSegment(name, afterTs, state.getLatestTs())
-                            .setRowCount(1)));
-            reportDamagedObject(name + ".rows");
-            submitReport(ReportDamage.newBuilder().addLostSegments(name));
-            assertThat(acceptLoss(name, keepsOlderDocuments).hasFailure()).isFalse();
-        }
+    @Test
+    void knowsWhichPartitionsTheTruncatedRecordsTouched() {
+        long beforeTs = state.getLatestTs();
+        applyEntry(Entry.newBuilder()
+                .addShardReports(ShardReport.newBuilder()
+                        .setLastIndex(1)
+                        .setNextSequence(2)
+                        .setPartitions(ByteString.copyFrom(new byte[] {0b10}))));
+        long cutTs = state.getLatestTs();
+        runForMinutes(13);
 
-        assertThat(acceptLoss("a1-lost", !keepsOlderDocuments).getFailure().getMessage())
-                .contains("'a1-lost'", "older_documents=" + (keepsOlderDocuments ? "keep" : "delete"));
-        assertThat(acceptLoss("a1-lost", keepsOlderDocuments).hasFailure()).isFalse();
-        // No row precedes this segment, so the choice has no effect.
-        assertThat(acceptLoss("a1-older", !keepsOlderDocuments).hasFailure()).isFalse();
+        assertThat(findIdleThroughTs(0, beforeTs)).isEqualTo(cutTs);
+        assertThat(findIdleThroughTs(1, beforeTs)).isEqualTo(beforeTs);
+
+        // A snapshot of release 0.5.0.
+        state = new ControllerState(state.buildSnapshot().toBuilder()
+                .clearTruncatedWriteTimestamps()
+                .build());
+        assertThat(findIdleThroughTs(0, beforeTs)).isEqualTo(beforeTs);
     }
 
-    private Reply acceptLoss(String segmentName, boolean keepsOlderDocuments) {
-        return executeCommand(Command.newBuilder()
-                .setAcceptLoss(AcceptLoss.newBuilder()
-                        .addSegmentNames(segmentName)
-                        .setKeepsOlderDocuments(keepsOlderDocuments)
-                        .setRejectsConflictingChoice(true))
+    private long findIdleThroughTs(int partition, long afterTs) {
+        return state.findIdleThroughTs(Request.FindIdleThroughTs.newBuilder()
+                .setPartition(partition)
+                .setAfterTs(afterTs)
                 .build());
     }
 
@@ -200,7 +132,7 @@ class DamageRecordsTest {
 
     private Garbage getGarbage() {
         return state.listGarbage(
-                Request.GetGarbage.newBuilder().setIncludeReferences(true).build(), settings);
+                Request.GetGarbage.newBuilder().setIncludeReferences(true).build());
     }
 
     private void runForMinutes(int minuteCount) {

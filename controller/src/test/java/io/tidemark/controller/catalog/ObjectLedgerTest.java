@@ -18,7 +18,7 @@ class ObjectLedgerTest {
         ObjectLedger ledger = new ObjectLedger(snapshot.build());
         Set<String> listedKeys = new HashSet<>();
         for (long throughTs = 1; throughTs <= 40; throughTs++) {
-            List<String> page = ledger.listGarbageKeys(throughTs, Set.of());
+            List<String> page = ledger.listGarbageKeys(throughTs);
             assertThat(page).hasSize(10_000);
             listedKeys.addAll(page);
         }

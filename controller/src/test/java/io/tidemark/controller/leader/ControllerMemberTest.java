@@ -3,8 +3,8 @@ package io.tidemark.controller.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
-import io.tidemark.api.proto.Command;
-import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.ShardReport;
 import io.tidemark.controller.ControllerFixtures;
 import io.tidemark.controller.proto.ClientMessage;
 import io.tidemark.controller.proto.Entry;
@@ -100,37 +100,28 @@ class ControllerMemberTest implements MemberEnvironment {
     }
 
     @Test
-    void writesStopBeforeTheMergeRecordsFillTheHeap() {
+    void writesStopBeforeTheRetainedCutsFillTheHeap() {
         sendHeartbeat(0);
         runFor(2_000, () -> {});
-        submitCommand(ControllerFixtures.beginAttempt("indexer"));
+        log.add(Entry.newBuilder()
+                .addNewLogShards(LogShard.newBuilder().setSequencedIndex(-1))
+                .build());
         assertThat(getLatestUpdate().getIsControllerMemoryLow()).isFalse();
 
         for (int index = 0; index < 300; index++) {
-            submitCommand(ControllerFixtures.editManifest(ManifestEdit.newBuilder()
-                    .setAttemptId(1)
-                    .setRecordsFullLineage(true)
-                    .setExpectedFlushedTs(index)
-                    .setFlushedTs(index + 1)
-                    .addAddedSegments(ControllerFixtures.createSegment("a1-p0-" + index, index, index + 1))));
+            member.handleMessage(
+                    session,
+                    ClientMessage.newBuilder()
+                            .setShardReport(
+                                    ShardReport.newBuilder().setLastIndex(index).setNextSequence(index + 1))
+                            .build());
+            runFor(50, () -> {});
         }
         assertThat(getLatestUpdate().getIsControllerMemoryLow()).isTrue();
 
         maxHeapBytes *= 4;
         runFor(1_000, () -> {});
         assertThat(getLatestUpdate().getIsControllerMemoryLow()).isFalse();
-    }
-
-    private void submitCommand(Command command) {
-        ClientMessage.Builder message = ClientMessage.newBuilder();
-        message.getRequestBuilder()
-                .getCommandBuilder()
-                .setCommand(command)
-                .setIssuedTs(getLatestTs())
-                .getIdBuilder()
-                .setRequestId(log.size());
-        member.handleMessage(session, message.build());
-        runFor(50, () -> {});
     }
 
     private void restartMember(long wallClockStepMicros) {

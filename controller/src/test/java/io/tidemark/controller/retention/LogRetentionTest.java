@@ -135,21 +135,6 @@ class LogRetentionTest {
     }
 
     @Test
-    void aLostSegmentKeepsItsLineageUntilTheRetentionHasPassedAfterItsRepair() {
-        flushSegment("a1-0");
-        runIndexer(11);
-        replaceSegment("a1-0", "a1-1");
-        replaceSegment("a1-1", "a1-2");
-        loseSegment("a1-2");
-        runIndexer(600);
-        submitReport(ReportDamage.newBuilder().addValidKeys("a1-2.rows"));
-        runIndexer(9);
-        assertThat(state.buildSnapshot().getMergeRecordsList()).hasSize(2);
-        runIndexer(2);
-        assertThat(state.buildSnapshot().getMergeRecordsList()).isEmpty();
-    }
-
-    @Test
     void aLegacyEntryTruncatesAsItsReleaseDid() {
         formatVersion = 1;
         flushSegment("a1-0");
@@ -212,13 +197,6 @@ class LogRetentionTest {
         applyFlush(ManifestEdit.newBuilder()
                 .addAddedSegments(ControllerFixtures.createSegment(
                         name, state.getManifest(0).getFlushedTs(), state.getLatestTs())));
-    }
-
-    private void replaceSegment(String inputName, String outputName) {
-        applyEdit(ManifestEdit.newBuilder()
-                .addRemovedSegments(inputName)
-                .addAddedSegments(
-                        state.getManifest(0).getSegments(0).toBuilder().setName(outputName)));
     }
 
     private void applyFlush(ManifestEdit.Builder edit) {

@@ -246,8 +246,7 @@ class ControllerStateTest {
     }
 
     private List<String> listGarbage() {
-        return state.listGarbage(Request.GetGarbage.getDefaultInstance(), Settings.parseOverrides(Map.of()))
-                .getObjectKeysList();
+        return state.listGarbage(Request.GetGarbage.getDefaultInstance()).getObjectKeysList();
     }
 
     private long beginAttempt() {

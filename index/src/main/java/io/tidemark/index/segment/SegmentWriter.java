@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.apache.lucene.util.IOFunction;
 
 /**
  * Writes segments into one local directory. Thread-safe. An indexer passes all components: keyword, vector and {@code
@@ -140,27 +139,10 @@ public final class SegmentWriter {
     /** Merges segments whose files are in the directory; throws {@link CorruptSegmentException} for a damaged input. */
     public List<SegmentInfo> mergeSegments(String name, MergePolicy.Merge merge, Retention retention)
             throws IOException {
-        return runMerge(name, merge, retention, this::writeSegments);
-    }
-
-    /**
-     * As {@link #mergeSegments}, but keeps only what {@code filter} selects.
-     *
-     * @param hasHistory whether the ended rows go to a history segment
-     */
-    public List<SegmentInfo> filterSegments(
-            String name, MergePolicy.Merge merge, Retention retention, MergeFilter filter, boolean hasHistory)
-            throws IOException {
-        return runMerge(name, merge, retention, job -> writeSegments(job, filter, hasHistory));
-    }
-
-    private List<SegmentInfo> runMerge(
-            String name, MergePolicy.Merge merge, Retention retention, IOFunction<Job, List<SegmentInfo>> writer)
-            throws IOException {
         List<Segment> inputs = new ArrayList<>();
         try {
             openInputs(merge, inputs);
-            return writer.apply(Job.coverInputs(name, inputs, 0, merge.includesOldest() ? 0 : 1, retention));
+            return writeSegments(Job.coverInputs(name, inputs, 0, merge.includesOldest() ? 0 : 1, retention));
         } finally {
             inputs.forEach(Segment::close);
         }
@@ -183,7 +165,7 @@ public final class SegmentWriter {
             inputs.appendDecodedMutations(mutations);
             Job job = new Job(
                     name, inputs.listSources(), info.getAfterTs(), info.getThroughTs(), operationsPerKey, retention);
-            return job.inputs().isEmpty() ? List.of() : writeSegments(job, MergeFilter.KEEP_ALL, isHistory);
+            return job.inputs().isEmpty() ? List.of() : writeSegments(job, isHistory);
         }
     }
 
@@ -222,11 +204,10 @@ public final class SegmentWriter {
     }
 
     private List<SegmentInfo> writeSegments(Job job) throws IOException {
-        return writeSegments(
-                job, MergeFilter.KEEP_ALL, job.inputs().getFirst().isHistory() || hasSignificantHistory(job));
+        return writeSegments(job, job.inputs().getFirst().isHistory() || hasSignificantHistory(job));
     }
 
-    private List<SegmentInfo> writeSegments(Job job, MergeFilter filter, boolean hasHistory) throws IOException {
+    private List<SegmentInfo> writeSegments(Job job, boolean hasHistory) throws IOException {
         Files.createDirectories(directory);
         try (SegmentBuilder ordinary =
                         new SegmentBuilder(directory, job.name(), job.inputs(), components, job.isRun());
@@ -235,7 +216,7 @@ public final class SegmentWriter {
                         : null) {
             RowsFileWriter liveRows = ordinary.getRowsWriter();
             RowsFileWriter endedRows = history == null ? liveRows : history.getRowsWriter();
-            distributeVersions(job, filter, liveRows, endedRows);
+            distributeVersions(job, liveRows, endedRows);
             List<SegmentInfo> segments = new ArrayList<>();
             long gcHorizonTs = job.retention().gcHorizonTs();
             if (liveRows.getKeyCount() > 0) {
@@ -261,23 +242,15 @@ public final class SegmentWriter {
     }
 
     /** The two writers may be one; finishing a key twice has no effect. */
-    private static void distributeVersions(
-            Job job, MergeFilter filter, RowsFileWriter liveRows, RowsFileWriter endedRows) throws IOException {
+    private static void distributeVersions(Job job, RowsFileWriter liveRows, RowsFileWriter endedRows)
+            throws IOException {
         VersionMerger merger = job.createMerger();
-        VersionMerger.VersionConsumer distributor = (input, row, commitTs, endTs) -> {
-            if (filter.rows().keepsRow(merger.getKey(), commitTs, endTs)) {
+        VersionMerger.VersionConsumer distributor = (input, row, commitTs, endTs) ->
                 (endTs == RowTable.NOT_ENDED ? liveRows : endedRows).appendRow(input, row, commitTs, endTs);
-            }
-        };
         while (merger.advanceKey()) {
             merger.visitVersions(job.afterTs(), distributor);
             merger.visitOperations(job.afterTs(), job.operationsPerKey(), liveRows::appendOperation);
-            merger.visitClientVersions(job.afterTs(), (commitTs, version) -> {
-                long mappedVersion = filter.clientVersions().mapVersion(merger.getKey(), version);
-                if (mappedVersion != RowSource.NO_VERSION) {
-                    liveRows.appendClientVersion(commitTs, mappedVersion);
-                }
-            });
+            merger.visitClientVersions(job.afterTs(), liveRows::appendClientVersion);
             liveRows.finishKey(merger.getKey());
             endedRows.finishKey(merger.getKey());
         }

@@ -2,6 +2,8 @@ package io.tidemark.indexer.checkpoint;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.node.Settings;
 import io.tidemark.storage.ObjectStore;
@@ -23,7 +25,9 @@ import java.util.concurrent.TimeUnit;
  * recover} needs. Beyond {@link Settings#MAX_DENSE_COPY_HOLD}, it keeps one checkpoint of each {@link
  * Settings#SPARSE_COPY_HOLD_INTERVAL}, from whose segments the log completes a longer copy.
  *
- * <p>The choice depends only on the keys, so all indexers agree on it. Not thread-safe.
+ * <p>While damage is recorded, it also keeps every earlier checkpoint: one may be the only source for a repair or a recovery.
+ *
+ * <p>The choice depends only on the keys and the view, so all indexers agree on it. Not thread-safe.
  */
 final class CheckpointHold {
     private static final long INTERVAL_MICROS = TimeUnit.MICROSECONDS.convert(Settings.STORE_COPY_MARGIN);
@@ -43,7 +47,19 @@ final class CheckpointHold {
         this.durationMicros = TimeUnit.MICROSECONDS.convert(duration);
     }
 
-    /** Returns those of {@code checkpointKeys} that are held at {@code ts}. The oldest stands in for the minutes before it. */
+    /** Returns those of {@code checkpointKeys} that are held, for copies or because of damage. */
+    Set<String> selectHeldKeys(List<String> checkpointKeys, ClusterView view) {
+        Set<String> heldKeys =
+                selectCheckpointKeys(checkpointKeys, view.getLatestCut().getTs());
+        String damageKey = Checkpoints.formatKey(DamagedSegment.listSegments(view).stream()
+                .mapToLong(segment -> segment.damage().getDetectedTs())
+                .max()
+                .orElse(0));
+        checkpointKeys.stream().filter(key -> key.compareTo(damageKey) < 0).forEach(heldKeys::add);
+        return heldKeys;
+    }
+
+    /** Returns those of {@code checkpointKeys} that copies need at {@code ts}. The oldest stands in for the minutes before it. */
     Set<String> selectCheckpointKeys(List<String> checkpointKeys, long ts) {
         NavigableSet<String> keys = new TreeSet<>(checkpointKeys);
         Set<String> heldKeys = new HashSet<>();
@@ -73,17 +89,21 @@ final class CheckpointHold {
         }
     }
 
-    /** Returns the object keys of the segments that are held at {@code ts}. */
-    List<String> listSegmentKeys(long ts) throws IOException {
-        Set<String> heldKeys = selectCheckpointKeys(Checkpoints.listKeys(store), ts);
+    /** Returns the object keys of the segments of the held checkpoints. */
+    List<String> listSegmentKeys(ClusterView view) throws IOException {
+        Set<String> heldKeys = selectHeldKeys(Checkpoints.listKeys(store), view);
         segmentKeysByCheckpointKey.keySet().retainAll(heldKeys);
         for (String key : heldKeys) {
             if (!segmentKeysByCheckpointKey.containsKey(key)) {
                 Checkpoint checkpoint = Checkpoints.readCheckpoint(store, key);
-                List<String> segmentKeys = checkpoint == null ? List.of() : Checkpoints.listSegmentKeys(checkpoint);
-                segmentKeysByCheckpointKey.put(
-                        key,
-                        segmentKeys.stream().map(segmentKeyInterner::intern).toList());
+                // A damaged checkpoint is read again, because it may be an unfinished copy.
+                if (checkpoint != null) {
+                    segmentKeysByCheckpointKey.put(
+                            key,
+                            Checkpoints.listSegmentKeys(checkpoint).stream()
+                                    .map(segmentKeyInterner::intern)
+                                    .toList());
+                }
             }
         }
         return segmentKeysByCheckpointKey.values().stream()

@@ -3,7 +3,6 @@ package io.tidemark.indexer.checkpoint;
 import com.google.common.collect.Iterables;
 import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.ClusterView;
-import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.HistoryPosition;
@@ -16,14 +15,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the collections and manifests to the object store, for {@code tidemark recover}. Each checkpoint has a new key, so a
- * replaced indexer cannot overwrite a later one. One thread calls {@link #needsTakeover} and {@link #updateCheckpoint}, which
- * delete nothing, and another may call the remaining methods.
+ * Copies the collections and manifests to the object store, for repairs and backups. Each checkpoint has a new key, so a
+ * replaced indexer cannot overwrite a later one. One thread calls {@link #needsTakeover} and {@link #updateCheckpoint},
+ * and another may call the remaining methods.
  */
 public final class CheckpointWriter {
     /** Replaces a checkpoint that was lost from the store of an idle cluster. */
@@ -38,8 +36,8 @@ public final class CheckpointWriter {
     private final Path scratchDirectory;
     private final CheckpointHold hold;
     private final long createdTs;
-    /** The timestamp before which checkpoints have expired, or 0 if those are deleted. */
-    private final AtomicLong expiredBeforeTs = new AtomicLong();
+    /** The timestamp before which checkpoints have expired. */
+    private volatile long expiredBeforeTs;
     /** The latest copy of the view, which may be in an upload. Guarded by this. */
     private Checkpoint captured = Checkpoint.getDefaultInstance();
 
@@ -62,26 +60,11 @@ public final class CheckpointWriter {
         // In this order, a checkpoint that is uploaded and superseded meanwhile is not missed.
         Set<String> neededKeys = new HashSet<>(Checkpoints.listSegmentKeys(getCapturedView()));
         Checkpoint newest = readNewestCheckpoint();
-        neededKeys.addAll(hold.listSegmentKeys(view.getLatestCut().getTs()));
-        neededKeys.addAll(listRepairSourceKeys());
+        neededKeys.addAll(hold.listSegmentKeys(view));
         if (newest != null) {
             neededKeys.addAll(Checkpoints.listSegmentKeys(newest));
         }
         return releasedKeys.stream().filter(key -> !neededKeys.contains(key)).toList();
-    }
-
-    /** Returns the object keys of the segments that a rebuild of history may need. */
-    public Set<String> listRepairSourceKeys() throws IOException {
-        long holdTs = findCheckpointHoldTs(view);
-        Set<String> segmentKeys = new HashSet<>();
-        for (String key : holdTs == 0 ? List.<String>of() : Checkpoints.listKeys(store)) {
-            Checkpoint checkpoint =
-                    key.compareTo(Checkpoints.formatKey(holdTs)) < 0 ? Checkpoints.readCheckpoint(store, key) : null;
-            if (checkpoint != null) {
-                segmentKeys.addAll(Checkpoints.listSegmentKeys(checkpoint));
-            }
-        }
-        return segmentKeys;
     }
 
     /** Returns true unless another indexer has recently written the newest checkpoint. */
@@ -106,7 +89,7 @@ public final class CheckpointWriter {
         // After a failure, either checkpoint can be the newest.
         written = null;
         Checkpoints.writeCheckpoint(store, ts, checkpoint, scratchDirectory);
-        expiredBeforeTs.set(Math.min(writtenTs, ts - RETENTION_MICROS));
+        expiredBeforeTs = Math.min(writtenTs, ts - RETENTION_MICROS);
         written = checkpoint;
         writtenTs = ts;
     }
@@ -137,25 +120,13 @@ public final class CheckpointWriter {
         return captured;
     }
 
-    /** Deletes the checkpoints that {@link #updateCheckpoint} has superseded, unless they are held. */
-    public void deleteExpiredCheckpoints() throws IOException {
-        long beforeTs = expiredBeforeTs.get();
-        if (beforeTs <= 0) {
-            return;
-        }
-        String oldestRetainedKey = Checkpoints.formatKey(beforeTs);
-        List<String> keys = Checkpoints.listKeys(store);
-        Set<String> heldKeys =
-                hold.selectCheckpointKeys(keys, view.getLatestCut().getTs());
-        String firstUnheldKey = Checkpoints.formatKey(findCheckpointHoldTs(view));
-        List<String> expiredKeys = keys.stream()
-                .filter(key -> key.compareTo(firstUnheldKey) >= 0)
+    /** Returns those of {@code keys} that {@link #updateCheckpoint} has superseded, and that are not held. */
+    public List<String> selectExpiredCheckpoints(List<String> keys) {
+        String oldestRetainedKey = Checkpoints.formatKey(Math.max(0, expiredBeforeTs));
+        Set<String> heldKeys = hold.selectHeldKeys(keys, view);
+        return keys.stream()
                 .filter(key -> key.compareTo(oldestRetainedKey) < 0 && !heldKeys.contains(key))
                 .toList();
-        if (!expiredKeys.isEmpty()) {
-            store.deleteObjects(expiredKeys);
-        }
-        expiredBeforeTs.compareAndSet(beforeTs, 0);
     }
 
     private @Nullable Checkpoint readNewestCheckpoint() throws IOException {
@@ -185,14 +156,5 @@ public final class CheckpointWriter {
             checkpoint.addOldestSnapshotTimestamps(Checkpoints.getOldestSnapshotTs(source, partition));
         }
         return checkpoint.build();
-    }
-
-    /** Returns the timestamp before which a running repair may need the checkpoints and their segments, or 0. */
-    private static long findCheckpointHoldTs(ClusterView view) {
-        return DamagedSegment.listSegments(view).stream()
-                .filter(segment -> segment.isHistory() && !segment.isLost())
-                .mapToLong(segment -> segment.damage().getDetectedTs())
-                .max()
-                .orElse(0);
     }
 }

@@ -34,7 +34,7 @@ public record FlushProbe(Path dataDirectory, ClusterView view, LogClient log, Ob
         }
         long writeTs = view.getLastWrite().getTs();
         if (writeTs > view.getLogTruncatedTs()) {
-            new LogRangeReader(0, writeTs - 1, writeTs, Long.MAX_VALUE, _ -> {}, _ -> {}).readRange(log);
+            new LogRangeReader(0, writeTs - 1, writeTs, Long.MAX_VALUE, _ -> {}).readRange(log);
         }
     }
 }

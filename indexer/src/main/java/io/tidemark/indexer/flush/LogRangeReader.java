@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import org.apache.lucene.util.IOConsumer;
 
 /** Reads a past range of one partition from the log, in slices of a bounded size. */
@@ -19,7 +18,6 @@ public final class LogRangeReader implements LogClient.LogConsumer {
     private final long endTs;
     private final long maxSliceBytes;
     private final IOConsumer<LogBuffer.Slice> sliceConsumer;
-    private final LongConsumer compactionListener;
     private final CompletableFuture<Long> completion = new CompletableFuture<>();
 
     // Confined to the subscription's thread.
@@ -27,20 +25,13 @@ public final class LogRangeReader implements LogClient.LogConsumer {
     private long afterTs;
     private long sizeBytes;
 
-    /** @param compactionListener gets a compacted timestamp within the range before the read fails because of it */
     public LogRangeReader(
-            int partition,
-            long afterTs,
-            long endTs,
-            long maxSliceBytes,
-            IOConsumer<LogBuffer.Slice> sliceConsumer,
-            LongConsumer compactionListener) {
+            int partition, long afterTs, long endTs, long maxSliceBytes, IOConsumer<LogBuffer.Slice> sliceConsumer) {
         this.partition = partition;
         this.afterTs = afterTs;
         this.endTs = endTs;
         this.maxSliceBytes = maxSliceBytes;
         this.sliceConsumer = sliceConsumer;
-        this.compactionListener = compactionListener;
     }
 
     /** Returns after the last call of the slice consumer. */
@@ -85,8 +76,7 @@ public final class LogRangeReader implements LogClient.LogConsumer {
         if (compaction.getFirstCommitTs() > endTs) {
             // All records before the compacted range were delivered.
             applyMutations(List.of(), endTs);
-        } else if (!completion.isDone()) {
-            compactionListener.accept(Math.max(compaction.getFirstCommitTs(), afterTs + 1));
+        } else {
             completion.completeExceptionally(new IOException(compaction));
         }
     }

@@ -8,12 +8,13 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
-import io.tidemark.api.cluster.MergeRecords;
+import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.ConfirmDeletion;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.indexer.checkpoint.CheckpointWriter;
+import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.indexer.task.StepLoop;
 import io.tidemark.integrity.VerifiedStore;
@@ -32,6 +33,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IOSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +41,9 @@ import org.slf4j.LoggerFactory;
  * Deletes objects that the controller has released, and orphans of aborted attempts. To avoid duplicate work, the
  * indexer of partition 0 does so, and the others only while its checkpoints do not reach the store. Concurrent
  * collectors are harmless: an unused object never becomes used again.
+ *
+ * <p>In a store that was rolled back or restored, the garbage can be the only copy of the data. An inventory therefore
+ * precedes the deletions, and while damage is recorded, all orphans and all earlier checkpoints and their objects stay.
  */
 public final class GarbageCollector {
     private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
@@ -62,10 +67,15 @@ public final class GarbageCollector {
     /** The requests since uploads were last aborted. A failure of that step does not delay their completion. */
     private final List<ScanRequest> uploadScans = new ArrayList<>();
 
+    /** Confined to the thread of the cut listeners. */
+    private long completedFlushTs;
+
     private volatile boolean hasTakenOver;
     private long nextOrphanScanNanos = System.nanoTime();
-    /** Whether the latest scan found inputs of a damaged segment's merges. They can become orphans after its repair. */
-    private boolean hasRepairSources;
+    /** Whether damage has kept the latest scan from deleting orphans. */
+    private boolean isScanPostponed;
+    /** Whether an inventory of the current pass precedes its deletions. */
+    private boolean hasPassInventory;
 
     private record ScanRequest(Predicate<String> isTaskFinished, CompletableFuture<Void> completion) {}
 
@@ -95,6 +105,7 @@ public final class GarbageCollector {
 
     public void start() {
         controller.addReportContributor(steps::fillReport);
+        controller.addCutListener(_ -> requestCheckpointAfterFlush());
         checkpointLoop.start();
         loop.start();
     }
@@ -125,7 +136,9 @@ public final class GarbageCollector {
         return scan.completion();
     }
 
-    private void collectGarbage() {
+    /** Runs one pass. After {@link #start}, only the collector's own thread may call it. */
+    public void collectGarbage() {
+        hasPassInventory = false;
         boolean isResponsible = hasFirstPartition() || hasTakenOver;
         boolean isScanDue =
                 !requestedScans.isEmpty() || (isResponsible && System.nanoTime() - nextOrphanScanNanos >= 0);
@@ -133,20 +146,33 @@ public final class GarbageCollector {
             nextOrphanScanNanos = System.nanoTime() + ORPHAN_SCAN_INTERVAL_NANOS;
         }
         boolean areDiscardedDeleted = steps.runStep("discarded_objects", true, this::deleteDiscardedObjects);
-        steps.runStep("expired_checkpoints", isResponsible, checkpointWriter::deleteExpiredCheckpoints);
+        steps.runStep("expired_checkpoints", isResponsible, this::deleteExpiredCheckpoints);
         steps.runStep("released_objects", isResponsible, this::deleteReleasedObjects);
-        boolean areOrphansDeleted = steps.runStep("orphan_objects", isScanDue, this::deleteOrphans);
+        boolean areOrphansDeleted = steps.runStep("orphan_objects", isScanDue || isScanPostponed, this::deleteOrphans);
         steps.runStep("unfinished_uploads", isScanDue, this::abortOrphanUploads);
-        if (areDiscardedDeleted && areOrphansDeleted && !hasRepairSources) {
+        if (areDiscardedDeleted && areOrphansDeleted && !isScanPostponed) {
             requestedScans.forEach(scan -> scan.completion().complete(null));
             requestedScans.clear();
         }
     }
 
-    private void updateCheckpoint() {
+    /** Writes a checkpoint if one is due. After {@link #start}, only the collector's own thread may call it. */
+    public void updateCheckpoint() {
         boolean needsTakeover = !hasFirstPartition() && needsTakeover();
         steps.runStep("checkpoint", hasFirstPartition() || needsTakeover, checkpointWriter::updateCheckpoint);
         hasTakenOver = needsTakeover;
+    }
+
+    /** Erasures and backups wait for the checkpoint of the flush that they have requested. */
+    private void requestCheckpointAfterFlush() {
+        ClusterView view = controller.getView();
+        long flushTs = view.getErasurePlan().getFlushTs();
+        if (flushTs > completedFlushTs
+                && IntStream.range(0, view.getPartitionCount())
+                        .allMatch(partition -> view.getManifest(partition).getFlushedTs() >= flushTs)) {
+            completedFlushTs = flushTs;
+            checkpointLoop.requestStep();
+        }
     }
 
     private boolean hasFirstPartition() {
@@ -167,31 +193,49 @@ public final class GarbageCollector {
         deleteObjects(List.copyOf(discardedKeys), keys -> keys.forEach(discardedKeys::remove));
     }
 
+    private void deleteExpiredCheckpoints() throws IOException {
+        List<String> keys = Checkpoints.listKeys(store);
+        deleteObjects(selectAfterInventory(() -> checkpointWriter.selectExpiredCheckpoints(keys)), _ -> {});
+    }
+
     private void deleteReleasedObjects() throws IOException {
-        inventory.ensureChecked();
+        List<String> releasedKeys = awaitResult(controller.getGarbage(false)).getObjectKeysList();
         deleteObjects(
-                checkpointWriter.selectDeletableKeys(
-                        awaitResult(controller.getGarbage(false)).getObjectKeysList()),
+                selectAfterInventory(() -> checkpointWriter.selectDeletableKeys(releasedKeys)),
                 keys -> verifiedStore.submitFinding(Command.newBuilder()
                         .setConfirmDeletion(ConfirmDeletion.newBuilder().addAllObjectKeys(keys))));
     }
 
+    /** Returns the keys that {@code selector} returns after an inventory, or none if no inventory is due. */
+    private List<String> selectAfterInventory(IOSupplier<List<String>> selector) throws IOException {
+        hasPassInventory = hasPassInventory || (!selector.get().isEmpty() && inventory.tryCheckBeforeDeletion());
+        return hasPassInventory ? selector.get() : List.of();
+    }
+
+    /** Also keeps the orphans that no checkpoint names, because an operator may be copying that checkpoint last. */
     private void deleteOrphans() throws IOException {
+        isScanPostponed = true;
+        if (isDamageRecorded()) {
+            return;
+        }
         List<String> storedKeys = new ArrayList<>(store.listKeys(ObjectKeys.PREFIX));
-        // In a store that was just restored, an unreferenced object can be the only source for a repair.
         inventory.reportMissingObjects();
+        if (isDamageRecorded()) {
+            return;
+        }
+        isScanPostponed = false;
         // The view includes the edits of all finished tasks, which the state of the replying controller may lack.
         storedKeys.removeAll(listManifestKeys());
-        Garbage garbage = awaitResult(controller.getGarbage(true));
-        Set<String> repairSourceKeys = garbage.getDamagedLineageList().stream()
-                .map(MergeRecords::listSources)
-                .flatMap(sources -> ObjectKeys.listKeys(sources).stream())
-                .collect(Collectors.toSet());
-        hasRepairSources = storedKeys.stream().anyMatch(repairSourceKeys::contains);
-        hasRepairSources |= storedKeys.removeAll(checkpointWriter.listRepairSourceKeys());
         deleteObjects(
-                selectOrphans(storedKeys, garbage, key -> isTaskFinished(requestedScans, key)),
+                selectOrphans(
+                        storedKeys,
+                        awaitResult(controller.getGarbage(true)),
+                        key -> isTaskFinished(requestedScans, key)),
                 keys -> LOG.info("Deleted {} orphan objects", keys.size()));
+    }
+
+    private boolean isDamageRecorded() {
+        return !DamagedSegment.listSegments(controller.getView()).isEmpty();
     }
 
     private Set<String> listManifestKeys() {

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,10 @@ public final class StoreInventory {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
     /** The log outlasts {@code log_retention} by the interval between inventories, so that is at most this fraction. */
     private static final int LOG_RETENTION_DIVISOR = 10;
+    /** One LIST request of S3. */
+    private static final int LISTED_KEYS_PER_SECOND = 1000;
+    /** Without this bound, garbage would slow down its own deletion. */
+    private static final Duration MAX_DELETION_DELAY = Duration.ofSeconds(10);
 
     private final NodeConfig config;
     private final ClusterView view;
@@ -40,6 +45,8 @@ public final class StoreInventory {
     private final StepLoop loop = new StepLoop("indexer-inventory", POLL_INTERVAL, this::runStep);
     private long nextListingNanos = System.nanoTime();
     private long lastStartTs;
+    private long deletionCheckTs;
+    private volatile int listedKeyCount;
     private volatile boolean isChecked;
     private volatile boolean hasAttemptedCheck;
 
@@ -65,11 +72,19 @@ public final class StoreInventory {
         return isChecked;
     }
 
-    /** Call it before deleting garbage, which in a restored store can be the only source for a repair. */
-    void ensureChecked() throws IOException {
-        if (!isChecked) {
-            reportMissingObjects();
+    /**
+     * Takes an inventory for the garbage collector, on its thread. Returns false instead if that would list more than {@link
+     * #LISTED_KEYS_PER_SECOND}.
+     */
+    public boolean tryCheckBeforeDeletion() throws IOException {
+        long ts = view.getLatestCut().getTs();
+        long intervalSeconds = Math.min(listedKeyCount / LISTED_KEYS_PER_SECOND, MAX_DELETION_DELAY.toSeconds());
+        if (deletionCheckTs != 0 && ts - deletionCheckTs < TimeUnit.SECONDS.toMicros(intervalSeconds)) {
+            return false;
         }
+        deletionCheckTs = ts;
+        reportMissingObjects();
+        return true;
     }
 
     private void runStep() {
@@ -98,12 +113,13 @@ public final class StoreInventory {
         nextListingNanos = System.nanoTime() + delay.toNanos();
     }
 
-    synchronized void reportMissingObjects() throws IOException {
+    public synchronized void reportMissingObjects() throws IOException {
         // In this order: the objects of a manifest were uploaded before it was committed.
         List<PartitionManifest> manifests = IntStream.range(0, view.getPartitionCount())
                 .mapToObj(view::getManifest)
                 .toList();
         Map<String, Long> sizesByKey = store.listObjectSizes(ObjectKeys.PREFIX);
+        listedKeyCount = sizesByKey.size();
         IOException failure = null;
         for (PartitionManifest manifest : manifests) {
             try {

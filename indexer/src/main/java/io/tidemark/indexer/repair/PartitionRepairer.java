@@ -1,56 +1,107 @@
 package io.tidemark.indexer.repair;
 
-import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.ReportDamage;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.indexer.merge.SegmentPublisher;
+import io.tidemark.integrity.ControllerCalls;
 import io.tidemark.integrity.VerifiedStore;
 import java.io.IOException;
+import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The work of a repair task. Thread-safe.
  *
+ * @param backupLocation empty if there is no backup
  * @param maxPartBytes bounds the mutations that a repair holds in the heap
  */
 public record PartitionRepairer(
-        ControllerClient controller, LogClient log, VerifiedStore store, SegmentPublisher builder, long maxPartBytes) {
+        ControllerClient controller,
+        LogClient log,
+        VerifiedStore store,
+        SegmentPublisher builder,
+        String backupLocation,
+        long maxPartBytes) {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionRepairer.class);
 
-    /** Returns the edit that replaces the segment, or an empty edit if it is valid, lost or left to a cache. */
+    /** Returns the edit that replaces the segment, or an empty edit if it is valid again or has no source. */
     public ManifestEdit repairSegment(String outputName, DamagedSegment target) throws IOException {
         // The report may be wrong or incomplete, and an operator may have restored the objects.
         store.checkObjects(target.listObjects(), _ -> {});
-        ClusterView view = controller.getView();
-        PartitionManifest manifest = view.getManifest(target.partition());
-        SegmentRepair.Replacement replacement;
-        try (RepairWorkspace workspace = new RepairWorkspace(this, outputName, target.partition())) {
-            replacement = isCurrent(target, manifest)
-                    ? new SegmentRepair(this, workspace, outputName, manifest, target).buildReplacement()
-                    : null;
+        try (BackupSource backup = new BackupSource(backupLocation);
+                RepairWorkspace workspace = new RepairWorkspace(this, backup, outputName, target.partition())) {
+            restoreObjects(target, backup);
+            PartitionManifest manifest = getManifest(target);
+            if (!isCurrent(target, manifest)) {
+                return ManifestEdit.getDefaultInstance();
+            }
+            Replacement replacement = new SegmentRepair(this, workspace, backup, manifest, target).buildReplacement();
+            if (replacement != null) {
+                return createEdit(target, replacement);
+            }
         }
-        if (replacement == null) {
-            return ManifestEdit.getDefaultInstance();
+        if (!target.isLost() && !isSourcePending(target)) {
+            reportLost(target);
         }
-        if (!isCurrent(target, view.getManifest(target.partition()))) {
-            // A cache has repaired objects meanwhile, so less may be lost than the replacement assumes.
+        return ManifestEdit.getDefaultInstance();
+    }
+
+    private void restoreObjects(DamagedSegment target, BackupSource backup) throws IOException {
+        Path directory = builder.getCache().getDirectory(target.partition());
+        for (SegmentObject object : target.listObjects()) {
+            if (object.isDamaged(controller.getView()) && backup.fetchObject(object, directory)) {
+                LOG.info("Copied the damaged object {} from backup_location {}", object.getKey(), backupLocation);
+                store.repairObject(object, directory);
+            }
+        }
+    }
+
+    private ManifestEdit createEdit(DamagedSegment target, Replacement replacement) {
+        if (!isCurrent(target, getManifest(target))) {
+            // A cache may have repaired the segment, and then no reader needs to download a replacement.
             builder.discardSegments(replacement.added());
             return ManifestEdit.getDefaultInstance();
         }
-        LOG.info("Replacing damaged segment {} from {}", target.info().getName(), replacement.source());
-        return replacement.effects().toBuilder()
+        long gcHorizonTs = controller.getView().getGcHorizonTs();
+        return ManifestEdit.newBuilder()
                 .addAllRemovedSegments(replacement.removed().stream()
-                        .filter(segment -> !MergePolicy.isExpired(segment, view.getGcHorizonTs()))
+                        .filter(segment -> !MergePolicy.isExpired(segment, gcHorizonTs))
                         .map(SegmentInfo::getName)
                         .toList())
                 .addAllAddedSegments(replacement.added())
                 .build();
+    }
+
+    /** Returns true if a node has a cached copy to upload, or an older segment, which a replay may read, awaits its repair. */
+    private boolean isSourcePending(DamagedSegment target) throws IOException {
+        return DamagedSegment.listSegments(getManifest(target)).stream()
+                        .takeWhile(segment -> !segment.info().equals(target.info()))
+                        .anyMatch(older -> !older.isLost())
+                || DamagedSegment.listRepairableNames(ControllerCalls.awaitResult(controller.getStatus()))
+                        .contains(target.info().getName());
+    }
+
+    private void reportLost(DamagedSegment target) throws IOException {
+        LOG.error(
+                "Segment {} of partition {} is lost: no running node has a copy, and the log continues no complete"
+                        + " checkpoint. Restore its objects, set backup_location, or run 'tidemark recover'",
+                target.info().getName(),
+                target.partition());
+        store.submitReport(ReportDamage.newBuilder()
+                .setPartition(target.partition())
+                .addLostSegments(target.info().getName()));
+    }
+
+    private PartitionManifest getManifest(DamagedSegment target) {
+        return controller.getView().getManifest(target.partition());
     }
 
     private static boolean isCurrent(DamagedSegment target, PartitionManifest manifest) {

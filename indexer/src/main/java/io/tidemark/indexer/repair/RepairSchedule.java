@@ -49,7 +49,7 @@ public final class RepairSchedule {
                         .sum()
                 >> 20;
         Duration delay = Comparators.max(
-                segment.damage().getState() == SegmentDamage.State.LOST ? settings.scrubInterval() : CACHE_REPAIR_DELAY,
+                segment.isLost() ? settings.scrubInterval() : CACHE_REPAIR_DELAY,
                 Duration.ofSeconds(sizeMib / settings.scrubMibPerSecond()));
         dueNanosByCondition.put(getCondition(segment), nowNanos + delay.toNanos());
     }

@@ -1,9 +1,9 @@
 package io.tidemark.indexer.repair;
 
 import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.migration.LegacySegments;
-import io.tidemark.index.segment.MergeFilter;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.Segment;
@@ -18,9 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import org.apache.lucene.util.IOConsumer;
 
 /**
@@ -29,15 +27,16 @@ import org.apache.lucene.util.IOConsumer;
  */
 final class RepairWorkspace implements AutoCloseable {
     private final PartitionRepairer context;
+    private final BackupSource backup;
     private final SegmentCache cache;
     private final String taskName;
     private final int partition;
     private final List<Segment> openSegments = new ArrayList<>();
     private final Set<SegmentObject> readObjects = new HashSet<>();
-    private final NavigableSet<Long> compactedTimestamps = new TreeSet<>();
     private int nameCount;
 
-    RepairWorkspace(PartitionRepairer context, String taskName, int partition) {
+    RepairWorkspace(PartitionRepairer context, BackupSource backup, String taskName, int partition) {
+        this.backup = backup;
         this.context = context;
         this.cache = context.builder().getCache();
         this.taskName = taskName;
@@ -48,32 +47,25 @@ final class RepairWorkspace implements AutoCloseable {
         return context.builder().getRetention();
     }
 
-    /** Returns false if a part of {@code range} is truncated, or if a read has found it compacted. */
-    boolean isInLog(SegmentInfo range) {
-        Long compactedTs = compactedTimestamps.higher(range.getAfterTs());
-        return range.getAfterTs() >= context.controller().getView().getLogTruncatedTs()
-                && (compactedTs == null || compactedTs > range.getThroughTs());
-    }
-
-    int getCompactedRangeCount() {
-        return compactedTimestamps.size();
-    }
-
     void readLog(long afterTs, long throughTs, IOConsumer<LogBuffer.Slice> consumer) throws IOException {
         if (afterTs < throughTs) {
-            new LogRangeReader(
-                            partition, afterTs, throughTs, context.maxPartBytes(), consumer, compactedTimestamps::add)
+            new LogRangeReader(partition, afterTs, throughTs, context.maxPartBytes(), consumer)
                     .readRange(context.log());
         }
     }
 
-    /** Returns false if the rows file or a file of {@code components} is damaged. */
-    boolean tryFetchFiles(SegmentInfo segment, List<IndexComponent<?>> components) throws IOException {
-        try {
-            return cache.readSegments(partition, List.of(segment), components, () -> true);
-        } catch (DamagedObjectException _) {
-            return false;
+    /** Returns false if neither the store nor the backup has a valid rows file, or a valid file of {@code components}. */
+    private boolean tryFetchFiles(SegmentInfo segment, List<IndexComponent<?>> components) throws IOException {
+        boolean isComplete = true;
+        for (SegmentFile file : SegmentFiles.listRequiredFiles(segment, components)) {
+            SegmentObject object = new SegmentObject(partition, segment.getName(), file);
+            try {
+                context.store().fetchObject(object, cache.getDirectory(partition), false);
+            } catch (DamagedObjectException _) {
+                isComplete &= backup.fetchObject(object, cache.getDirectory(partition));
+            }
         }
+        return isComplete;
     }
 
     /**
@@ -82,25 +74,26 @@ final class RepairWorkspace implements AutoCloseable {
      * @param components all, or none if only the rows file is needed
      */
     List<SegmentInfo> loadSegment(SegmentInfo segment, List<IndexComponent<?>> components) throws IOException {
-        if (!LegacySegments.isLegacy(segment) && tryFetchFiles(segment, components)) {
+        if (tryFetchFiles(segment, components) && !LegacySegments.isLegacy(segment)) {
             return List.of(segment);
         }
-        return context.builder()
-                .rebuildLocally(
-                        createName(),
-                        partition,
-                        new MergePolicy.Merge(List.of(segment), false),
-                        components.isEmpty() ? components : SegmentCache.TEXT_COMPONENTS);
+        return rebuildSegment(
+                new MergePolicy.Merge(List.of(segment), false),
+                components.isEmpty() ? components : SegmentCache.TEXT_COMPONENTS);
     }
 
-    /** Loads the segments, and keeps them open until this workspace closes. */
-    List<Segment> openSegments(List<SegmentInfo> segments, List<IndexComponent<?>> components) throws IOException {
+    /** See {@link SegmentPublisher#rebuildLocally}. */
+    List<SegmentInfo> rebuildSegment(MergePolicy.Merge original, List<IndexComponent<?>> components)
+            throws IOException {
+        return context.builder().rebuildLocally(createName(), partition, original, components);
+    }
+
+    /** Opens the result of {@link #loadSegment}, which stays open until this workspace closes. */
+    List<Segment> openSegment(SegmentInfo segment, List<IndexComponent<?>> components) throws IOException {
         int startIndex = openSegments.size();
-        for (SegmentInfo segment : segments) {
-            for (SegmentInfo loaded : loadSegment(segment, components)) {
-                openSegments.add(cache.openSegment(partition, loaded, components));
-                recordRead(loaded, components);
-            }
+        for (SegmentInfo loaded : loadSegment(segment, components)) {
+            openSegments.add(cache.openSegment(partition, loaded, components));
+            recordRead(loaded, components);
         }
         return List.copyOf(openSegments.subList(startIndex, openSegments.size()));
     }
@@ -117,20 +110,16 @@ final class RepairWorkspace implements AutoCloseable {
                         newestFirst);
     }
 
-    /** Merges loaded segments; see {@link SegmentWriter#filterSegments}. */
-    List<SegmentInfo> mergeSegments(
-            MergePolicy.Merge merge, List<IndexComponent<?>> components, MergeFilter filter, boolean hasHistory)
-            throws IOException {
+    /** Merges loaded segments. */
+    List<SegmentInfo> mergeSegments(MergePolicy.Merge merge) throws IOException {
         if (merge.inputs().isEmpty()) {
             return List.of();
         }
+        List<IndexComponent<?>> components = SegmentCache.COMPONENTS;
         merge.inputs().forEach(input -> recordRead(input, components));
         SegmentWriter writer = new SegmentWriter(cache.getDirectory(partition), components);
         return cache.readSegments(
-                partition,
-                merge.inputs(),
-                components,
-                () -> writer.filterSegments(createName(), merge, getRetention(), filter, hasHistory));
+                partition, merge.inputs(), components, () -> writer.mergeSegments(createName(), merge, getRetention()));
     }
 
     /** Verifies every file that was read, and uploads {@code segments}, which this workspace wrote. */

@@ -159,7 +159,7 @@ class CheckpointWriterTest {
                 writer = createWriter();
             }
             writer.updateCheckpoint();
-            writer.deleteExpiredCheckpoints();
+            cluster.store.deleteObjects(writer.selectExpiredCheckpoints(Checkpoints.listKeys(cluster.store)));
             if (listings.size() >= copyStepCount) {
                 List<String> copiedKeys = new ArrayList<>(listings.get(listings.size() - copyStepCount));
                 copiedKeys.retainAll(Checkpoints.listKeys(cluster.store));
@@ -199,7 +199,7 @@ class CheckpointWriterTest {
                 writer = createWriter();
             }
             writer.updateCheckpoint();
-            writer.deleteExpiredCheckpoints();
+            cluster.store.deleteObjects(writer.selectExpiredCheckpoints(Checkpoints.listKeys(cluster.store)));
             if (listings.size() >= copyMinuteCount) {
                 assertCopyIsRestorable(listings.get(listings.size() - copyMinuteCount));
             }

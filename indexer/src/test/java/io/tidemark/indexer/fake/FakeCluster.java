@@ -54,6 +54,8 @@ public final class FakeCluster {
     /** Makes {@link #writeRecords} also write patches and versions. */
     public boolean isWorkloadConditional;
 
+    public String backupLocation = "";
+
     private final Path directory;
     private final Random random = new Random(1);
 
@@ -90,7 +92,9 @@ public final class FakeCluster {
                                 "scrub_interval",
                                 "200ms",
                                 "max_delta_row_count",
-                                "500")));
+                                "500",
+                                "backup_location",
+                                backupLocation)));
     }
 
     public List<Integer> listPartitions() {

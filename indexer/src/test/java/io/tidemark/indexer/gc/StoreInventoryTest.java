@@ -133,4 +133,18 @@ class StoreInventoryTest {
                         .count()
                 >= 2);
     }
+
+    @Test
+    void limitsTheListingsBeforeDeletionsByTheSizeOfTheStore() throws IOException {
+        for (int index = 0; index < 2000; index++) {
+            Files.createFile(directory.resolve("store/a0-p0-" + index + ".rows"));
+        }
+        assertThat(inventory.tryCheckBeforeDeletion()).isTrue();
+        assertThat(controller.getManifest(0).getDamageList()).hasSize(1);
+
+        controller.advanceTimestamp(1_999_999);
+        assertThat(inventory.tryCheckBeforeDeletion()).isFalse();
+        controller.advanceTimestamp(1);
+        assertThat(inventory.tryCheckBeforeDeletion()).isTrue();
+    }
 }

@@ -127,7 +127,8 @@ final class Replica {
                         ErrorCode.UNAVAILABLE,
                         "Cannot serve snapshot " + snapshotTs + ": partition " + partition
                                 + " lacks the damaged segment " + omitted.info().getName()
-                                + "; see damaged_objects in GET /v1/status");
+                                + "; if damaged_objects in GET /v1/status lists it as lost, restore its objects,"
+                                + " or replace the collection with `tidemark recover`");
             }
         }
     }

@@ -1,0 +1,103 @@
+package io.tidemark.indexer.repair;
+
+import com.google.common.collect.Iterables;
+import io.tidemark.api.cluster.SegmentCollections;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.Segment;
+import io.tidemark.indexer.flush.LogBuffer;
+import io.tidemark.indexer.store.SegmentCache;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+
+/**
+ * Writes a partition's segments again, from an earlier manifest (the base) and the log after its {@code flushed_ts}. It
+ * only flushes and merges, so the result has every retained snapshot. Not thread-safe.
+ */
+final class LogReplay {
+    private final RepairWorkspace workspace;
+    private final PartitionManifest base;
+    private final PartitionManifest current;
+    /** The ordinary segments with which both manifests begin. */
+    private final List<SegmentInfo> sharedPrefix;
+    /** Local ordinary segments that follow {@link #sharedPrefix}, oldest first. */
+    private final List<SegmentInfo> parts = new ArrayList<>();
+
+    private final Map<String, List<Segment>> openSourcesByName = new HashMap<>();
+
+    LogReplay(RepairWorkspace workspace, PartitionManifest base, PartitionManifest current) {
+        this.workspace = workspace;
+        this.base = base;
+        this.current = current;
+        List<SegmentInfo> baseSegments = MergePolicy.listOrdinarySegments(base.getSegmentsList());
+        int mismatchIndex = Arrays.mismatch(
+                baseSegments.toArray(),
+                MergePolicy.listOrdinarySegments(current.getSegmentsList()).toArray());
+        this.sharedPrefix = mismatchIndex < 0 ? baseSegments : baseSegments.subList(0, mismatchIndex);
+    }
+
+    /**
+     * Writes and uploads the replacement of all current segments that the base does not share.
+     *
+     * @param logTruncatedTs the partition must have no record between the base's {@code flushed_ts} and this timestamp
+     */
+    Replacement writeReplacement(long logTruncatedTs) throws IOException {
+        List<SegmentInfo> history = new ArrayList<>();
+        // The newest inputs are the smallest, and the most likely to be missing.
+        for (SegmentInfo input : listUnsharedSegments(base, current).reversed()) {
+            if (!hasOnlyDroppedCollections(input)) {
+                (input.getExpiresTs() == 0 ? parts : history)
+                        .addAll(0, workspace.loadSegment(input, SegmentCache.COMPONENTS));
+            }
+        }
+        workspace.readLog(Math.max(base.getFlushedTs(), logTruncatedTs), current.getFlushedTs(), this::writePart);
+        List<SegmentInfo> added = new ArrayList<>();
+        added.addAll(workspace.mergeSegments(new MergePolicy.Merge(parts, sharedPrefix.isEmpty())));
+        added.addAll(workspace.mergeSegments(new MergePolicy.Merge(history, true)));
+        return new Replacement(listUnsharedSegments(current, base), workspace.uploadSegments(added));
+    }
+
+    /** Omits expired history segments. */
+    private List<SegmentInfo> listUnsharedSegments(PartitionManifest manifest, PartitionManifest other) {
+        long gcHorizonTs = workspace.getRetention().gcHorizonTs();
+        return manifest.getSegmentsList().stream()
+                .filter(segment ->
+                        !(segment.getExpiresTs() == 0 ? sharedPrefix : other.getSegmentsList()).contains(segment))
+                .filter(segment -> !MergePolicy.isExpired(segment, gcHorizonTs))
+                .toList();
+    }
+
+    private boolean hasOnlyDroppedCollections(SegmentInfo segment) {
+        return SegmentCollections.hasIds(segment)
+                && SegmentCollections.streamIds(segment)
+                        .allMatch(workspace.getRetention().isCollectionDropped());
+    }
+
+    private void writePart(LogBuffer.Slice slice) throws IOException {
+        parts.addAll(workspace.flushSlice(slice, openSources(slice).reversed()));
+    }
+
+    /** Opens only what the slice's conditional mutations can read, so that another collection's damage blocks nothing. */
+    private List<Segment> openSources(LogBuffer.Slice slice) throws IOException {
+        LongPredicate isLive = workspace.getRetention().isCollectionDropped().negate();
+        List<Segment> sources = new ArrayList<>();
+        for (SegmentInfo segment : Iterables.concat(sharedPrefix, parts)) {
+            if (slice.hasConditionalMutations(isLive.and(
+                    id -> !SegmentCollections.hasIds(segment) || SegmentCollections.containsId(segment, id)))) {
+                List<Segment> opened = openSourcesByName.get(segment.getName());
+                if (opened == null) {
+                    opened = workspace.openSegment(segment, SegmentCache.COMPONENTS);
+                    openSourcesByName.put(segment.getName(), opened);
+                }
+                sources.addAll(opened);
+            }
+        }
+        return sources;
+    }
+}

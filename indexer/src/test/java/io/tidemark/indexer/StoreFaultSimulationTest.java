@@ -1,0 +1,516 @@
+package io.tidemark.indexer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.Partitioning;
+import io.tidemark.api.cluster.Role;
+import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.log.LogClient.Change;
+import io.tidemark.api.proto.Checkpoint;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.CreateCollection;
+import io.tidemark.api.proto.DropCollection;
+import io.tidemark.api.proto.EditManifests;
+import io.tidemark.api.proto.ErasurePlan;
+import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.api.proto.SetPin;
+import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.indexer.checkpoint.Checkpoints;
+import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.indexer.store.ObjectKeys;
+import io.tidemark.integrity.DamagedObjectException;
+import io.tidemark.node.NodeConfig;
+import io.tidemark.node.Settings;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.testsupport.FakeLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Mixes writes, merges, erasures and backups with faults of the store and crashes of the indexer. It runs the real controller
+ * state, repairs and garbage collection, and checks:
+ *
+ * <ol>
+ *   <li>Every manifest has the model's documents and versions at every retained snapshot.
+ *   <li>No damage remains if a cache or the backup has the bytes, or if the log continues a complete checkpoint.
+ *   <li>A recent copy of a healthy store is completed, however slowly it was taken.
+ *   <li>No earlier checkpoint loses an object during damage, and no erased row outlasts its erasure.
+ * </ol>
+ *
+ * <p>The system properties {@code simulation.firstSeed} and {@code simulation.seedCount} select other histories.
+ */
+class StoreFaultSimulationTest {
+    private static final int STEP_COUNT = 250;
+    private static final int PARTITION_COUNT = 2;
+    private static final int COLLECTION_COUNT = 3;
+    private static final int ID_COUNT = 16;
+    private static final Duration TICK_DURATION = Duration.ofSeconds(20);
+    private static final long COPY_MARGIN_MICROS = 2 * TimeUnit.MICROSECONDS.convert(Settings.STORE_COPY_MARGIN);
+
+    @TempDir
+    Path directory;
+
+    private final List<StoreCopy> copies = new ArrayList<>();
+    /** The edits of tasks that run concurrently with the following steps. */
+    private final List<ManifestEdit> delayedEdits = new ArrayList<>();
+
+    private final Map<Long, List<Collection>> collectionsByPurgeTs = new TreeMap<>();
+    private Random random;
+    private NodeConfig config;
+    private SimulatedController controller;
+    private FakeLog log;
+    private SimulatedStore store;
+    private StoreModel model;
+    private SimulatedIndexer indexer;
+    private Path backupDirectory;
+    private long lastFaultTs;
+
+    /** A copy that lists the store at {@code startTs}, and reads {@code pendingKeys} later. */
+    private record StoreCopy(long startTs, List<String> pendingKeys, Map<String, byte[]> objects) {}
+
+    static LongStream listSeeds() {
+        long firstSeed = Long.getLong("simulation.firstSeed", 1);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 12));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void onlyLogRecordsChangeCollections(long seed) throws IOException {
+        startCluster(seed);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            runStep();
+            indexer.deleteStaleFiles();
+            if (!listDamagedSegments().isEmpty() || !listCurrentKeys().stream().allMatch(store::isIntact)) {
+                lastFaultTs = log.getLatestTs();
+            }
+        }
+        repairAllDamage();
+    }
+
+    private void startCluster(long seed) throws IOException {
+        random = new Random(seed);
+        backupDirectory = Files.createDirectory(directory.resolve("backup"));
+        Settings settings = Settings.parseOverrides(Map.of(
+                "log_retention", seed % 2 == 0 ? "10m" : "1m",
+                "snapshot_retention", seed % 3 == 0 ? "30s" : "5m",
+                "backup_location", backupDirectory.toString()));
+        config = new NodeConfig(
+                "indexer",
+                Set.of(Role.INDEXER),
+                "zone",
+                "127.0.0.1",
+                1,
+                0,
+                directory.resolve("indexer"),
+                List.of(),
+                "store",
+                PARTITION_COUNT,
+                settings);
+        controller = new SimulatedController(PARTITION_COUNT, settings);
+        controller.assignPartitions(Role.INDEXER, config.name(), List.of(0, 1));
+        log = new FakeLog(controller, TimeUnit.SECONDS.toMicros(1));
+        store = new SimulatedStore(directory.resolve("archive"));
+        model = new StoreModel(log, controller, directory.resolve("archive"));
+        indexer = new SimulatedIndexer(config, controller, log, store);
+        createCollections();
+    }
+
+    @AfterEach
+    void stopIndexer() {
+        indexer.close();
+    }
+
+    private void runStep() throws IOException {
+        switch (random.nextInt(40)) {
+            case 0 -> loseObjects();
+            case 1 -> restoreCopy();
+            case 2 -> dropCollections();
+            case 3 -> pinSnapshot();
+            case 4 -> advancePurges();
+            case 5 -> writeBackup();
+            case 6, 7 -> startCopy();
+            case 8 -> repairAllDamage();
+            case 9, 10 -> runWithCrash(this::repairOneSegment);
+            case 11 -> runWithCrash(indexer::uploadCachedCopies);
+            case 12, 13 -> collectGarbage(true);
+            case 14 -> controller.restartFromSnapshot();
+            case 15, 16 -> commitDelayedEdits();
+            case 17, 18 -> runTicks(1 + random.nextInt(30));
+            case 19, 20, 21 -> runTicks(1);
+            case 22, 23, 24 -> runWithCrash(() -> commitEdit(indexer.flushPartition(random.nextInt(PARTITION_COUNT))));
+            case 25, 26, 27, 28, 29 -> runWithCrash(this::mergeSegments);
+            default -> writeRecord();
+        }
+    }
+
+    private void writeRecord() {
+        Collection collection = selectElement(controller.listCollections(""));
+        WriteRecord.Builder record = WriteRecord.newBuilder().setCollectionId(collection.getId());
+        for (int document :
+                random.ints(1 + random.nextInt(8), 0, ID_COUNT).distinct().toArray()) {
+            ByteString id = FakeCluster.getId(document);
+            Operation.Builder operation = record.addOperationsBuilder()
+                    .setId(id)
+                    .setPartition(Partitioning.getPartition(collection, id, PARTITION_COUNT));
+            switch (random.nextInt(5)) {
+                case 0 -> operation.setIsPatch(true);
+                case 1 -> operation.setIsDelete(true);
+                default -> operation.setText(ByteString.copyFromUtf8("ticket " + log.changes.size()));
+            }
+            if (!operation.getIsPatch() && random.nextInt(3) == 0) {
+                operation.setVersion(random.nextInt(2 + log.changes.size()));
+            }
+        }
+        log.changes.add(new Change(controller.sequenceRecord(record.build()), record.build()));
+    }
+
+    private void createCollections() {
+        while (controller.listCollections("").size() < COLLECTION_COUNT) {
+            submitCommand(Command.newBuilder()
+                    .setCreateCollection(CreateCollection.newBuilder()
+                            .setName("c" + log.getLatestTs())
+                            .setPartitionCount(1 + random.nextInt(PARTITION_COUNT))));
+        }
+    }
+
+    /** Drops the collections of the lost segments, as a recovery does, and sometimes another one. */
+    private void dropCollections() {
+        for (Collection collection : controller.listCollections("")) {
+            if (random.nextInt(8) == 0
+                    || listDamagedSegments().stream()
+                            .anyMatch(segment -> segment.isLost() && segment.mayHaveCollection(collection))) {
+                submitCommand(Command.newBuilder()
+                        .setDropCollection(DropCollection.newBuilder().setCollectionId(collection.getId())));
+            }
+        }
+        createCollections();
+    }
+
+    private void pinSnapshot() {
+        submitCommand(Command.newBuilder()
+                .setSetPin(SetPin.newBuilder()
+                        .setPinId("pin" + random.nextInt(2))
+                        .setSnapshotTs(log.getLatestTs())
+                        .setTtlMs(TimeUnit.MINUTES.toMillis(random.nextInt(30)))
+                        .setHoldsChanges(random.nextBoolean())));
+    }
+
+    /** Advances the clock, and does the indexer's periodic work. */
+    private void runTicks(int tickCount) throws IOException {
+        for (int tick = 0; tick < tickCount; tick++) {
+            controller.advanceClock(TICK_DURATION);
+            for (PartitionManifest manifest : controller.listManifests()) {
+                runTask(() -> commitEdit(indexer.flushPartition(manifest.getPartition())));
+                runTask(() -> mergeForErasure(manifest.getPartition()));
+            }
+            indexer.collector.updateCheckpoint();
+            collectGarbage(false);
+            indexer.takeInventory();
+            copies.forEach(copy -> copyObjects(copy, random.nextInt(12)));
+        }
+    }
+
+    private void mergeSegments() throws IOException {
+        int partition = random.nextInt(PARTITION_COUNT);
+        boolean isHistory = random.nextInt(5) == 0;
+        List<SegmentInfo> segments = controller.getManifest(partition).getSegmentsList().stream()
+                .filter(segment -> (segment.getExpiresTs() != 0) == isHistory)
+                .toList();
+        if (!segments.isEmpty()) {
+            int startIndex = random.nextInt(segments.size());
+            int endIndex = Math.min(segments.size(), startIndex + 1 + random.nextInt(4));
+            MergePolicy.Merge merge =
+                    new MergePolicy.Merge(segments.subList(startIndex, endIndex), startIndex == 0 && !isHistory);
+            commitOrDelayEdit(indexer.mergeSegments(partition, merge, 1 + random.nextInt(3)));
+        }
+    }
+
+    private void mergeForErasure(int partition) throws IOException {
+        Optional<MergePolicy.Merge> merge = MergePolicy.selectErasureMerge(
+                controller.getManifest(partition),
+                controller.getErasurePlan().getTargetsOrDefault(partition, ErasurePlan.Target.getDefaultInstance()));
+        if (merge.isPresent()) {
+            commitEdit(indexer.mergeSegments(partition, merge.get(), 1));
+        }
+    }
+
+    private void advancePurges() throws IOException {
+        // A new process begins with the orphan scan that an erasure waits for.
+        restartIndexer(false);
+        collectGarbage(false);
+        for (long purgeTs : List.copyOf(collectionsByPurgeTs.keySet())) {
+            if (controller.isPurgeUnblocked(purgeTs) && listDamagedSegments().isEmpty()) {
+                model.verifyErasure(purgeTs, collectionsByPurgeTs.get(purgeTs), store.objects.keySet());
+            }
+        }
+        if (random.nextBoolean()) {
+            submitCommand(Command.newBuilder().setStartPurge("unknown name, which selects all partitions"));
+            collectionsByPurgeTs.put(log.getLatestTs(), controller.listCollections(""));
+        }
+    }
+
+    private void collectGarbage(boolean mayCrash) throws IOException {
+        Set<String> protectedKeys = listProtectedKeys();
+        if (mayCrash) {
+            runWithCrash(indexer.collector::collectGarbage);
+        } else {
+            indexer.collector.collectGarbage();
+        }
+        assertThat(Sets.difference(protectedKeys, store.objects.keySet()))
+                .as("the objects of earlier checkpoints that were deleted during damage")
+                .isEmpty();
+    }
+
+    /** A missing object protects the checkpoints even before an inventory has found it. */
+    private Set<String> listProtectedKeys() throws IOException {
+        boolean hasUnrecordedDamage = controller.listManifests().stream()
+                .flatMap(manifest -> SegmentObject.listObjects(manifest).stream())
+                .anyMatch(object -> !store.objects.containsKey(object.getKey()) && !object.isDamaged(controller));
+        long damageTs = hasUnrecordedDamage
+                ? log.getLatestTs() + 1
+                : listDamagedSegments().stream()
+                        .mapToLong(segment -> segment.damage().getDetectedTs())
+                        .max()
+                        .orElse(0);
+        Set<String> keys = new TreeSet<>();
+        for (String key : new TreeSet<>(Checkpoints.listKeys(store)).headSet(Checkpoints.formatKey(damageTs))) {
+            keys.add(key);
+            keys.addAll(Checkpoints.listSegmentKeys(Checkpoints.readCheckpoint(store, key)));
+        }
+        keys.retainAll(store.objects.keySet());
+        return keys;
+    }
+
+    private void loseObjects() throws IOException {
+        List<String> keys = random.nextInt(3) == 0 ? List.copyOf(store.objects.keySet()) : listCurrentKeys();
+        int lossInterval = 1 + random.nextInt(12);
+        for (String key : keys) {
+            if (random.nextInt(lossInterval) == 0) {
+                byte[] content = store.objects.remove(key);
+                if (content != null && ObjectKeys.parseAttemptId(key).isPresent() && random.nextInt(3) == 0) {
+                    byte[] corrupted = content.clone();
+                    corrupted[corrupted.length / 2]++;
+                    store.objects.put(key, corrupted);
+                }
+            }
+        }
+        recordFault();
+    }
+
+    private void recordFault() throws IOException {
+        lastFaultTs = log.getLatestTs();
+        if (random.nextInt(3) != 0) {
+            restartIndexer(true);
+        }
+    }
+
+    private void startCopy() {
+        StoreCopy copy = new StoreCopy(log.getLatestTs(), new ArrayList<>(store.objects.keySet()), new HashMap<>());
+        copyObjects(copy, random.nextBoolean() ? Integer.MAX_VALUE : 0);
+        copies.add(copy);
+    }
+
+    private void copyObjects(StoreCopy copy, int objectCount) {
+        List<String> keys = copy.pendingKeys()
+                .subList(0, Math.min(objectCount, copy.pendingKeys().size()));
+        copy.objects().putAll(Maps.filterKeys(store.objects, keys::contains));
+        keys.clear();
+    }
+
+    /** Rolls the store back to a copy, or adds the copy's objects to it. */
+    private void restoreCopy() throws IOException {
+        if (copies.isEmpty()) {
+            return;
+        }
+        StoreCopy copy = random.nextBoolean() ? copies.getLast() : selectElement(copies);
+        copyObjects(copy, Integer.MAX_VALUE);
+        long maxAgeMicros = TimeUnit.MICROSECONDS.convert(config.settings().logRetention()) - COPY_MARGIN_MICROS;
+        boolean mustBeCompleted =
+                lastFaultTs < copy.startTs() - COPY_MARGIN_MICROS && log.getLatestTs() - copy.startTs() < maxAgeMicros;
+        if (random.nextInt(4) != 0) {
+            store.objects.clear();
+        }
+        store.objects.putAll(copy.objects());
+        recordFault();
+        if (mustBeCompleted) {
+            collectGarbage(true);
+            repairAllDamage();
+            assertThat(listDamagedSegments())
+                    .as("the damage after the restore of a recent copy")
+                    .isEmpty();
+        }
+    }
+
+    /** Writes the layout of {@code tidemark backup}. */
+    private void writeBackup() throws IOException {
+        Checkpoint checkpoint = Checkpoints.readNewest(store, _ -> {});
+        if (checkpoint != null
+                && Checkpoints.listSegmentKeys(checkpoint).stream().allMatch(store::isIntact)) {
+            for (String key : Iterables.concat(
+                    Checkpoints.listSegmentKeys(checkpoint),
+                    List.of(Checkpoints.listKeys(store).getLast()))) {
+                Files.write(backupDirectory.resolve(key), store.objects.get(key));
+            }
+        }
+    }
+
+    private void repairOneSegment() throws IOException {
+        indexer.scrubStore();
+        if (!listDamagedSegments().isEmpty()) {
+            commitOrDelayEdit(indexer.repairSegment(selectElement(listDamagedSegments())));
+        }
+    }
+
+    /** Repairs until no manifest changes, and checks that the remaining damage has no source. */
+    private void repairAllDamage() throws IOException {
+        indexer.scrubStore();
+        for (List<PartitionManifest> manifests = List.of(); !manifests.equals(controller.listManifests()); ) {
+            manifests = controller.listManifests();
+            indexer.uploadCachedCopies();
+            for (DamagedSegment segment : listDamagedSegments()) {
+                commitEdit(indexer.repairSegment(segment));
+            }
+        }
+        List<Checkpoint> checkpoints = readCheckpoints();
+        for (DamagedSegment segment : listDamagedSegments()) {
+            int partition = segment.partition();
+            assertThat(segment.isLost()).as("whether %s is lost", segment).isTrue();
+            assertThat(isReadable(segment.info()))
+                    .as("whether %s has a copy", segment)
+                    .isFalse();
+            assertThat(isInLog(partition, 0))
+                    .as("whether the log has all of %s", segment)
+                    .isFalse();
+            assertThat(Lists.transform(checkpoints, checkpoint -> checkpoint.getManifests(partition)))
+                    .as("the bases for %s", segment)
+                    .noneMatch(base -> isInLog(partition, base.getFlushedTs())
+                            && base.getSegmentsList().stream().allMatch(this::isReadable));
+        }
+    }
+
+    private List<Checkpoint> readCheckpoints() throws IOException {
+        List<Checkpoint> checkpoints = new ArrayList<>();
+        try (ObjectStore backup = ObjectStore.open(backupDirectory.toString())) {
+            for (ObjectStore source : List.of(store, backup)) {
+                for (String key : Checkpoints.listKeys(source)) {
+                    checkpoints.add(Checkpoints.readCheckpoint(source, key));
+                }
+            }
+        }
+        return checkpoints;
+    }
+
+    private boolean isReadable(SegmentInfo segment) {
+        return Stream.of(segment.getName() + ".rows", segment.getName() + ".text")
+                .allMatch(key -> store.isIntact(key) || Files.exists(backupDirectory.resolve(key)));
+    }
+
+    private boolean isInLog(int partition, long afterTs) {
+        return log.listMutations(afterTs, controller.getLogTruncatedTs()).stream()
+                .noneMatch(mutation -> mutation.operation().getPartition() == partition);
+    }
+
+    /** One in four runs crashes after a random number of requests to the store. */
+    private void runWithCrash(IORunnable task) throws IOException {
+        if (random.nextInt(4) == 0) {
+            store.remainingRequestCount = random.nextInt(1 << random.nextInt(8));
+        }
+        runTask(task);
+        boolean hasCrashed = store.remainingRequestCount == 0;
+        store.remainingRequestCount = Integer.MAX_VALUE;
+        if (hasCrashed) {
+            restartIndexer(false);
+        }
+    }
+
+    /** A task may fail only because of a crash or a damaged input. */
+    private void runTask(IORunnable task) throws IOException {
+        try {
+            task.run();
+        } catch (IOException e) {
+            if (store.remainingRequestCount > 0 && !(Throwables.getRootCause(e) instanceof DamagedObjectException)) {
+                throw e;
+            }
+        }
+    }
+
+    private void restartIndexer(boolean losesCache) throws IOException {
+        indexer.close();
+        if (losesCache) {
+            IOUtils.rm(config.dataDirectory());
+        }
+        indexer = new SimulatedIndexer(config, controller, log, store);
+    }
+
+    private void commitOrDelayEdit(ManifestEdit edit) throws IOException {
+        if (random.nextInt(4) == 0) {
+            delayedEdits.add(edit);
+        } else {
+            commitEdit(edit);
+        }
+    }
+
+    private void commitDelayedEdits() throws IOException {
+        while (!delayedEdits.isEmpty()) {
+            commitEdit(delayedEdits.removeFirst());
+        }
+    }
+
+    private void commitEdit(ManifestEdit edit) throws IOException {
+        long previousVersion = controller.getManifest(edit.getPartition()).getVersion();
+        submitCommand(
+                Command.newBuilder().setEditManifests(EditManifests.newBuilder().addEdits(edit)));
+        PartitionManifest manifest = controller.getManifest(edit.getPartition());
+        if (manifest.getVersion() != previousVersion) {
+            model.verifySnapshots(manifest);
+        }
+    }
+
+    private void submitCommand(Command.Builder command) {
+        controller.submitCommand(command.build()).join();
+    }
+
+    private List<DamagedSegment> listDamagedSegments() {
+        return DamagedSegment.listSegments(controller);
+    }
+
+    private List<String> listCurrentKeys() {
+        return ObjectKeys.listKeys(controller.listSegments());
+    }
+
+    private <T> T selectElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+}

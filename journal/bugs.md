@@ -9,6 +9,8 @@ and D numbers are disagreements between documents.
 |---|---|---|
 | `store_copy_outlasts_erasure_delay`, under a tight `max_erasure_delay`; it conflicts with P9 | `CheckpointWriterTest` | [entry](slow-store-copy.md) |
 | `import_older_delete_wins`, the rest: rows that an earlier release imported; no fix is possible | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
+| A return to a backup with a slow wall clock, if no node has evidence; no fix is possible | `ClockFailoverTest` | [entry](restore-with-slow-clock.md) |
+| K10, the rest: foreign log disks of 0.3.0 that match by coincidence; no fix is possible | `ShardProvenanceTest` | [entry](k10-foreign-log-disks-confirm-each-other.md) |
 | K13, the rest: bytes that change back within one search without a write to the file | `OpenFileDamageTest` | [entry](k13-open-file-damage.md) |
 | K8, below half of the minimum free space | `LocalObjectStoreTest` | [entry](k8-linked-cache-copy.md) |
 | K35: a lost segment delays erasure | `DamageRecordsTest` | [entry](k35-lost-segment-delays-erasure.md) |
@@ -28,7 +30,6 @@ and D numbers are disagreements between documents.
 | K49, the rest: `large_writes_refused_on_slow_cores`; intermittent, and no fix was attempted | `LimitsTest` | [entry](k49-concurrent-large-writes.md) |
 | `waiting_results_hold_permit`, the rest: a reader that stalls before the repeated query | `WaitingSearchPermitTest` | [entry](waiting-results-hold-permit.md) |
 | `returned_indexer_stops_flushes`, the rest: two indexers with one name and one address | `IndexerTest` | [entry](returned-indexer-stops-flushes.md) |
-| `import_delete_scan_stalls_on_slow_link`; no fix was attempted | `VersionedImportTest` | [entry](import-delete-scan-on-slow-link.md) |
 | K39's scenario, R3, K40, K69: refusals and latency near capacity | `AvailabilityTest` | [entry](scenario-runs-of-0.5.0.md) |
 
 ## Not reproduced
@@ -193,7 +194,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [idle_cut_off_indexer_holds_log](idle-cut-off-indexer-holds-log.md) | `StoreInventoryTest` |
 | [idle_priority_process_starves_flushes](pacing-delays-steady-flushes.md) | `DeferrableWorkShareTest` |
 | [import_checkpoint_crosses_restore](import-checkpoint-crosses-restore.md) | `ImportOutageTest` |
-| [import_delete_scan_expires](import-delete-scan-expires.md) | `ImportOutageTest` |
+| [import_delete_scan_expires](import-delete-scan-expires.md), [import_delete_scan_stalls_on_slow_link](import-delete-scan-on-slow-link.md) | The scan is [deleted](version-unit.md) |
 | [import_downloads_feed_on_slow_link](import-lease-search-on-slow-link.md) | `FencedWriterTest` |
 | [import_drops_dash_row_after_blank](import-dash-row-after-blank.md) | `InputFormatsTest` |
 | [import_extra_empty_cell](import-extra-empty-cell.md) | `InputFormatsTest` |

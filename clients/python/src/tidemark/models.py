@@ -5,6 +5,7 @@ from typing import Any, Literal, NotRequired, TypedDict
 
 AttributeValue = str | int | bool | list[str]
 Analyzer = Literal["multilingual", "multilingual_english", "standard", "english"]
+VersionUnit = Literal["milliseconds", "microseconds"]
 Filter = Mapping[str, Any]
 
 
@@ -12,6 +13,7 @@ class CollectionSettings(TypedDict, total=False):
     partitions: int
     analyzer: Analyzer
     vector_dimensions: int
+    version_unit: VersionUnit
 
 
 class CollectionInfo(TypedDict):
@@ -19,6 +21,7 @@ class CollectionInfo(TypedDict):
     partitions: int
     analyzer: Analyzer
     vector_dimensions: NotRequired[int]
+    version_unit: NotRequired[VersionUnit]
     created_ts: int
     published_ts: NotRequired[int]
     origin: NotRequired[str]

@@ -21,6 +21,7 @@ import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.VersionUnit;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
@@ -72,6 +73,12 @@ public final class ImportCommand implements Callable<Integer> {
             paramLabel = "COUNT",
             description = "Of a new collection. Default: the length of the first row's vector.")
     private @Nullable Integer dimensionCount;
+
+    @Option(
+            names = "--version-unit",
+            paramLabel = "UNIT",
+            description = "Of dates as versions in a new collection: microseconds (default) or milliseconds.")
+    private @Nullable VersionUnit versionUnit;
 
     @Option(names = "--id-column", paramLabel = "NAME", description = "The column or field of the id. Default: id.")
     private String idColumn = ColumnMapping.DEFAULT.idColumn();
@@ -173,7 +180,7 @@ public final class ImportCommand implements Callable<Integer> {
         reader.checkColumns(inputs, optionalColumns);
         CollectionImport.Options options = new CollectionImport.Options(
                 collection,
-                new CollectionSettings(partitionCount, analyzer, dimensionCount),
+                new CollectionSettings(partitionCount, analyzer, dimensionCount, versionUnit),
                 vectorColumn != null,
                 checkpointFile);
         try (TidemarkClient client = brokers.createInteractiveClient();

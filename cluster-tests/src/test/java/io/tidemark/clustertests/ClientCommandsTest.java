@@ -15,7 +15,9 @@ import io.tidemark.client.Patch;
 import io.tidemark.client.ScanRequest;
 import io.tidemark.client.ScanResponse;
 import io.tidemark.client.SearchRequest;
+import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.VersionUnit;
 import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
 import io.tidemark.verifier.reference.WriteResolver;
@@ -110,6 +112,37 @@ class ClientCommandsTest {
                         .requireSuccess())
                 .containsSubsequence(
                         "[refund] for a late order", "priority  1", "match_count 2", "(prefix)", "stages_ms");
+    }
+
+    @Test
+    void importCountsDatesInTheVersionUnitAndAnExportKeepsIt() throws IOException {
+        String rows = Files.writeString(directory.resolve("dated.csv"), "id,text,at\na,refund,1970-01-01 00:00:01\n")
+                .toString();
+        String export = directory.resolve("dated.ndjson").toString();
+        try (TidemarkClient client = new TidemarkClient(cluster.getBrokers())) {
+            client.createCollection("milliseconds");
+            for (VersionUnit unit : VersionUnit.values()) {
+                String name = unit.getJsonName();
+                runCommand("import", "--collection=" + name, "--version-column=at", rows)
+                        .requireSuccess();
+                runCommand("export", "--collection=" + name, export).requireSuccess();
+                runCommand("import", "--collection=copy-" + name, export).requireSuccess();
+
+                CollectionInfo copy = client.getCollection("copy-" + name);
+                assertThat(copy.versionUnit()).isEqualTo(unit);
+                assertThat(client.scan("copy-" + name, ScanRequest.DEFAULT.withMinTs(copy.snapshotTs()))
+                                .documents())
+                        .extracting(StoredDocument::version)
+                        .containsExactly(unit == VersionUnit.MILLISECONDS ? 1_000L : 1_000_000L);
+            }
+
+            assertThat(runCommand("import", "--collection=milliseconds", export).errors())
+                    .contains("version_unit");
+            client.createCollection("microseconds");
+            assertThatThrownBy(() -> client.createCollection(
+                            "microseconds", CollectionSettings.DEFAULT.withVersionUnit(VersionUnit.MILLISECONDS)))
+                    .hasMessageContaining("version_unit=microseconds");
+        }
     }
 
     @Test

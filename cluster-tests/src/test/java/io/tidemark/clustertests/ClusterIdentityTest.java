@@ -23,6 +23,7 @@ import io.tidemark.client.SearchRequest;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.VersionUnit;
 import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
 import io.tidemark.indexer.checkpoint.Checkpoints;
@@ -98,6 +99,7 @@ class ClusterIdentityTest {
                 CollectionSettings.DEFAULT
                         .withPartitions(1)
                         .withAnalyzer(Analyzer.ENGLISH)
+                        .withVersionUnit(VersionUnit.MICROSECONDS)
                         .withVectorDimensions(2));
         Document document = new Document("v", "café", Map.of("s", "a", "n", -7L, "b", true, "l", List.of("x", "y")));
         foreign.write(

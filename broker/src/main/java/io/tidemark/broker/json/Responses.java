@@ -12,6 +12,7 @@ import io.tidemark.api.proto.ErasureStatus;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.Pin;
 import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.api.proto.VersionUnit;
 import io.tidemark.broker.catalog.CollectionService.CollectionPage;
 import io.tidemark.broker.search.DocumentService.DocumentCount;
 import io.tidemark.broker.search.DocumentService.Documents;
@@ -91,6 +92,9 @@ public final class Responses {
                     "analyzer", Ascii.toLowerCase(collection.getAnalyzer().name()));
             if (collection.getVectorDimensionCount() > 0) {
                 json.writeNumberProperty("vector_dimensions", collection.getVectorDimensionCount());
+            }
+            if (collection.getVersionUnit() == VersionUnit.MICROSECONDS) {
+                json.writeStringProperty("version_unit", "microseconds");
             }
         };
     }

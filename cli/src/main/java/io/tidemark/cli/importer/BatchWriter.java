@@ -5,6 +5,7 @@ import io.tidemark.client.GetRequest;
 import io.tidemark.client.Patch;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.VersionUnit;
 import io.tidemark.client.WriteRequest;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -46,7 +47,6 @@ public final class BatchWriter {
     private final ToLongFunction<WriteRequest> writeRequest;
     private final Runnable flushListener;
     private final StoredCollection collection;
-    private final VersionTies versionTies;
     private final Sleeper sleeper;
     private final int batchSize;
     private final List<BatchQueue> queues;
@@ -83,7 +83,6 @@ public final class BatchWriter {
         this.flushListener = flushListener;
         this.writeRequest = writeRequest;
         this.collection = collection;
-        this.versionTies = new VersionTies(collection);
         this.counts = counts;
         this.sleeper = sleeper;
         this.batchSize = batchSize;
@@ -99,7 +98,6 @@ public final class BatchWriter {
 
     /** Advances the position past an operation that needs no further write. */
     InputPosition skipOperation(Operation operation) {
-        versionTies.recordPrecision(operation);
         InputPosition next = position.advancePast(operation);
         position = next;
         return next;
@@ -114,16 +112,7 @@ public final class BatchWriter {
         // Read first: a batch is pending before the position passes any of its rows.
         InputPosition added = position;
         Map.Entry<Long, InputPosition> oldest = pendingStarts.firstEntry();
-        InputPosition committed = oldest == null ? added : oldest.getValue();
-        return versionTies
-                .findFirstPosition()
-                .filter(tie -> tie.rowCount() < committed.rowCount())
-                .orElse(committed);
-    }
-
-    /** Throws {@link ImportException} if a row could not be ordered against a stored version. Follows {@link #flushBatches}. */
-    void checkVersionTies() {
-        versionTies.checkResult();
+        return oldest == null ? added : oldest.getValue();
     }
 
     /** Writes the remaining documents and waits for all batches. */
@@ -194,30 +183,45 @@ public final class BatchWriter {
     }
 
     private void attemptBatch(Batch batch, boolean isRepeated) {
-        List<Operation> operations = versionTies.selectSafeOperations(batch);
+        List<Operation> operations = batch.listOperations();
+        checkNoDeleteTies(operations);
         List<Operation> appliedOperations = new ArrayList<>();
-        if (!operations.isEmpty()) {
-            versionTies.createPrecisionRequest(operations).ifPresent(request -> commitRequest(request, batch));
-            Commit commit = commitRequest(Batch.createRequest(operations), batch);
-            Map<String, StoredDocument> versionsById = collection.getDocumentsById(
-                    operations.stream()
-                            .filter(operation -> operation.getRank() != null)
-                            .toList(),
-                    request -> request.withSnapshotTs(commit.ts()).withFields(List.of()));
-            for (Operation operation : operations) {
-                StoredDocument stored = versionsById.get(operation.getId());
-                List<Patch> patches = listPatches(operation, stored, commit.ts());
-                for (Patch patch : patches) {
-                    commitRequest(WriteRequest.ofPatches(List.of(patch)), batch);
-                }
-                if (!patches.isEmpty() || commit.hasApplied(operation, stored, isRepeated)) {
-                    appliedOperations.add(operation);
-                }
+        Commit commit = commitRequest(Batch.createRequest(operations), batch);
+        Map<String, StoredDocument> versionsById = collection.getDocumentsById(
+                operations.stream()
+                        .filter(operation -> operation.getRank() != null)
+                        .toList(),
+                request -> request.withSnapshotTs(commit.ts()).withFields(List.of()));
+        for (Operation operation : operations) {
+            StoredDocument stored = versionsById.get(operation.getId());
+            List<Patch> patches = listPatches(operation, stored, commit.ts());
+            for (Patch patch : patches) {
+                commitRequest(WriteRequest.ofPatches(List.of(patch)), batch);
             }
-            versionTies.addCommit(batch, operations, commit.ts(), versionsById);
+            if (!patches.isEmpty() || commit.hasApplied(operation, stored, isRepeated)) {
+                appliedOperations.add(operation);
+            }
         }
         counts.addBatch(batch, appliedOperations);
         pendingStarts.remove(batch.getStart().rowCount());
+    }
+
+    /** A delete wins a tie, but releases up to 0.5.0 truncated dates to milliseconds, so the stored row may be later. */
+    private void checkNoDeleteTies(List<Operation> operations) {
+        List<Operation> deletes = operations.stream()
+                .filter(operation -> operation.isDelete() && operation.dateUnit() == VersionUnit.MILLISECONDS)
+                .toList();
+        Map<String, StoredDocument> storedById = collection.getDocumentsById(
+                deletes, request -> request.withMinTs(collection.getLatestTs()).withFields(List.of()));
+        for (Operation delete : deletes) {
+            if (delete.hasVersionOf(storedById.get(delete.getId()))) {
+                throw new ImportException(
+                        delete.formatLocation(),
+                        "the stored document has a version in the same millisecond, and may be later than this delete."
+                                + " Remove the row to keep the document, or add 1 ms to its date to delete it. A"
+                                + " collection with --version-unit microseconds has no such ties");
+            }
+        }
     }
 
     /** A patch has no version, so it would apply even though the stored version made the upsert before it void. */

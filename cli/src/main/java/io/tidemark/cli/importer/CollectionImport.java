@@ -8,6 +8,7 @@ import io.tidemark.client.Json;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.VersionUnit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -34,6 +35,8 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
     private final Consumer<String> messages;
     private @Nullable CollectionInfo info;
     private @Nullable CheckpointedWriter checkpointedWriter;
+    /** Whether the latest export file has another {@code version_unit} than the collection. */
+    private boolean hasOtherVersionUnit;
 
     public CollectionImport(TidemarkClient client, Options options, BatchWriter writer, Consumer<String> messages) {
         this.client = client;
@@ -49,25 +52,30 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
         CollectionSettings required = new CollectionSettings(
                 named.partitions(),
                 named.analyzer() == null ? exported.analyzer() : named.analyzer(),
-                named.vectorDimensions() == null ? exported.vectorDimensions() : named.vectorDimensions());
+                named.vectorDimensions() == null ? exported.vectorDimensions() : named.vectorDimensions(),
+                named.versionUnit() == null
+                        ? Objects.requireNonNullElse(exported.versionUnit(), VersionUnit.MILLISECONDS)
+                        : named.versionUnit());
         CollectionInfo actual =
                 openCollection(named.partitions() == null ? required.withPartitions(exported.partitions()) : required);
-        checkSettings(required, actual);
+        checkSettings(required.withVersionUnit(null), actual);
         if (required.vectorDimensions() == null && actual.vectorDimensions() != null) {
             throw new ImportException(
                     options.collection(), "the collection has vector_dimensions, but the exported one had none");
         }
+        hasOtherVersionUnit =
+                actual.versionUnit() != Objects.requireNonNullElse(exported.versionUnit(), VersionUnit.MILLISECONDS);
     }
 
     @Override
     public void addOperation(Operation operation) {
         DenseVector vector = operation.document().vector();
         CollectionSettings named = options.settings();
-        Integer dimensionCount = openCollection(
-                        vector != null && named.vectorDimensions() == null
-                                ? named.withVectorDimensions(vector.getDimensionCount())
-                                : named)
-                .vectorDimensions();
+        CollectionInfo opened = openCollection(
+                vector != null && named.vectorDimensions() == null
+                        ? named.withVectorDimensions(vector.getDimensionCount())
+                        : named);
+        Integer dimensionCount = opened.vectorDimensions();
         if (vector != null && (dimensionCount == null || dimensionCount != vector.getDimensionCount())) {
             throw new ImportException(
                     operation.formatLocation(),
@@ -76,10 +84,18 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
                                     ? "was created without --vector-dimensions"
                                     : "has " + dimensionCount));
         }
+        if (hasOtherVersionUnit && operation.document().version() != null) {
+            throw new ImportException(
+                    operation.formatLocation(),
+                    "the row has a version, but the export's version_unit is not the collection's, "
+                            + opened.versionUnit().getJsonName()
+                            + "; import it into a new collection, without --version-unit");
+        }
+        Operation converted = operation.convertDate(opened.versionUnit());
         if (checkpointedWriter == null) {
-            writer.addOperation(operation);
+            writer.addOperation(converted);
         } else {
-            checkpointedWriter.addOperation(operation);
+            checkpointedWriter.addOperation(converted);
         }
     }
 
@@ -89,7 +105,6 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
      */
     public boolean finishImport() throws IOException {
         writer.checkAllCommitsRetained();
-        writer.checkVersionTies();
         Integer dimensionCount = openCollection(options.settings()).vectorDimensions();
         if (checkpointedWriter != null) {
             checkpointedWriter.finishImport();
@@ -169,7 +184,10 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
                     "the first row has no vector; pass --vector-dimensions to create the collection");
         }
         try {
-            client.createCollection(options.collection(), settings);
+            client.createCollection(
+                    options.collection(),
+                    settings.withVersionUnit(
+                            Objects.requireNonNullElse(settings.versionUnit(), VersionUnit.MICROSECONDS)));
         } catch (TidemarkClientException failure) {
             throw new ImportException(options.collection(), "cannot create the collection: " + failure.getMessage());
         }
@@ -180,6 +198,7 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
         checkSetting("partitions", required.partitions(), actual.partitions());
         checkSetting("analyzer", required.analyzer(), actual.analyzer());
         checkSetting("vector_dimensions", required.vectorDimensions(), actual.vectorDimensions());
+        checkSetting("version_unit", required.versionUnit(), actual.versionUnit());
     }
 
     private void checkSetting(String name, @Nullable Object required, @Nullable Object actual) {

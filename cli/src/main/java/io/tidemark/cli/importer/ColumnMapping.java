@@ -3,6 +3,7 @@ package io.tidemark.cli.importer;
 import io.tidemark.api.Limits;
 import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
+import io.tidemark.client.VersionUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -83,8 +84,7 @@ public record ColumnMapping(
                     isDelete,
                     row.fileName(),
                     row.lineNumber(),
-                    versionField != null && FeedColumns.isDateVersion(versionField),
-                    versionField == null ? null : FeedColumns.parseVersionNanos(versionField));
+                    versionField != null && FeedColumns.isDateVersion(versionField) ? VersionUnit.MICROSECONDS : null);
         } catch (IllegalArgumentException exception) {
             throw new ImportException(row.formatLocation(), String.valueOf(exception.getMessage()));
         }

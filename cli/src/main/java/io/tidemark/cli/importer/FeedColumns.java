@@ -4,7 +4,8 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.tidemark.client.DenseVector;
 import java.math.BigDecimal;
-import java.time.temporal.ChronoField;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -21,7 +22,6 @@ public record FeedColumns(
     public static final FeedColumns NONE = new FeedColumns(null, null, null);
 
     private static final Pattern INTEGER = Pattern.compile("[0-9]+(\\.0{1,2})?");
-    private static final Pattern SECOND_FRACTION = Pattern.compile("(:[0-9]{2}|[Tt][0-9]{6})[.,][0-9]");
     private static final Pattern DECIMAL = Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]+)?");
     private static final CharMatcher VECTOR_PADDING =
             CharMatcher.anyOf("[](){}").or(CharMatcher.whitespace());
@@ -32,7 +32,7 @@ public record FeedColumns(
                 .toList();
     }
 
-    /** A date becomes milliseconds since the Unix epoch. An empty value is an error, because it would always win. */
+    /** A date becomes microseconds since the Unix epoch. An empty value is an error, because it would always win. */
     long parseVersion(JsonNode value) {
         String text = value.isNumber()
                 ? value.numberValue().toString()
@@ -41,7 +41,9 @@ public record FeedColumns(
         try {
             version = INTEGER.matcher(text).matches()
                     ? new BigDecimal(text).longValueExact()
-                    : Timestamps.parseEpochMs(text).orElse(-1);
+                    : Timestamps.parseInstant(text)
+                            .map(date -> convertToMicros(date, value))
+                            .orElse(-1L);
         } catch (ArithmeticException tooLarge) {
             version = -1;
         }
@@ -52,21 +54,17 @@ public record FeedColumns(
         return version;
     }
 
+    private long convertToMicros(Instant date, JsonNode value) {
+        if (!date.truncatedTo(ChronoUnit.MICROS).equals(date)) {
+            throw AttributeColumn.createFailure(
+                    "'" + versionColumn + "'", value, "a date without digits beyond microseconds, or an integer");
+        }
+        return ChronoUnit.MICROS.between(Instant.EPOCH, date);
+    }
+
     /** {@code value} must be a valid version. */
     static boolean isDateVersion(JsonNode value) {
         return value.isString() && !INTEGER.matcher(value.stringValue().strip()).matches();
-    }
-
-    /**
-     * Returns what {@link #parseVersion} drops of a date, or null if it has no fraction of a second. A short fraction counts,
-     * because PostgreSQL, Go and Java omit trailing zeros.
-     */
-    static @Nullable Integer parseVersionNanos(JsonNode value) {
-        return value.isString() && SECOND_FRACTION.matcher(value.stringValue()).find()
-                ? Timestamps.parseInstant(value.stringValue())
-                        .map(date -> date.get(ChronoField.NANO_OF_SECOND) % 1_000_000)
-                        .orElse(null)
-                : null;
     }
 
     boolean parseDeleted(JsonNode value) {

@@ -4,28 +4,26 @@ import com.google.common.hash.Hashing;
 import io.tidemark.client.Document;
 import io.tidemark.client.Json;
 import io.tidemark.client.StoredDocument;
+import io.tidemark.client.VersionUnit;
 import java.util.Comparator;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one input row does to its id.
  *
  * @param document only its id and version matter in a delete
- * @param versionNanos the nanoseconds after the version's millisecond, if the version is a date with a fraction
+ * @param dateUnit the unit of the version if it is a date, and null if it is an integer or absent
  */
 public record Operation(
         Document document,
         boolean isDelete,
         String fileName,
         long lineNumber,
-        boolean hasDateVersion,
-        @Nullable Integer versionNanos) {
-    /** The order of the versioned rows of one id. A delete is above an upsert with the same date. */
-    record Rank(long version, int nanos, boolean isDelete) {
-        private static final Comparator<Rank> ORDER = Comparator.comparingLong(Rank::version)
-                .thenComparingInt(Rank::nanos)
-                .thenComparing(Rank::isDelete);
+        @Nullable VersionUnit dateUnit) {
+    /** The order of the versioned rows of one id. A delete is above an upsert with the same version. */
+    record Rank(long version, boolean isDelete) {
+        private static final Comparator<Rank> ORDER =
+                Comparator.comparingLong(Rank::version).thenComparing(Rank::isDelete);
 
         boolean isAbove(Rank other) {
             return ORDER.compare(this, other) > 0;
@@ -33,7 +31,7 @@ public record Operation(
     }
 
     public Operation(Document document, boolean isDelete, String fileName, long lineNumber) {
-        this(document, isDelete, fileName, lineNumber, false, null);
+        this(document, isDelete, fileName, lineNumber, null);
     }
 
     String getId() {
@@ -44,7 +42,22 @@ public record Operation(
     @Nullable
     Rank getRank() {
         Long version = document.version();
-        return version == null ? null : new Rank(version, Objects.requireNonNullElse(versionNanos, 0), isDelete);
+        return version == null ? null : new Rank(version, isDelete);
+    }
+
+    /** Returns this operation with its date, if any, in {@code unit}. Truncation would let an older row tie with a later one. */
+    Operation convertDate(VersionUnit unit) {
+        Long version = document.version();
+        if (version == null || dateUnit != VersionUnit.MICROSECONDS || unit == dateUnit) {
+            return this;
+        }
+        if (version % 1000 != 0) {
+            throw new ImportException(
+                    formatLocation(),
+                    "the version has digits beyond milliseconds, which is the collection's version_unit; remove them, or"
+                            + " import all rows into a new collection with --version-unit microseconds");
+        }
+        return new Operation(document.withVersion(version / 1000), isDelete, fileName, lineNumber, unit);
     }
 
     boolean hasVersionOf(@Nullable StoredDocument stored) {
@@ -63,7 +76,6 @@ public record Operation(
                 .newHasher()
                 .putBytes(Json.MAPPER.writeValueAsBytes(document))
                 .putBoolean(isDelete)
-                .putInt(Objects.requireNonNullElse(versionNanos, 0))
                 .hash()
                 .asLong();
     }

@@ -10,6 +10,7 @@ import io.tidemark.client.Analyzer;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
+import io.tidemark.client.VersionUnit;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class StoredFormats {
         return CollectionSettings.DEFAULT
                 .withPartitions(Math.min(collection.getPartitionCount(), clusterPartitionCount))
                 .withAnalyzer(Analyzer.valueOf(collection.getAnalyzer().name()))
+                .withVersionUnit(VersionUnit.valueOf(collection.getVersionUnit().name()))
                 .withVectorDimensions(dimensionCount == 0 ? null : dimensionCount);
     }
 

@@ -4,12 +4,9 @@ import io.tidemark.client.ApiError;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClientException;
-import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
 import io.tidemark.verifier.reference.WriteResolver;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** A collection with the reference's write semantics. Every read sees the latest write. */
 final class FakeCollection implements StoredCollection {
@@ -17,11 +14,6 @@ final class FakeCollection implements StoredCollection {
     private long lastCommitTs;
     private long resumedTs;
     private boolean isNextReadExpired;
-    private int versionScanCount;
-
-    synchronized int getVersionScanCount() {
-        return versionScanCount;
-    }
 
     synchronized void restoreEmptyBackup() {
         reference = new WriteResolver();
@@ -74,16 +66,5 @@ final class FakeCollection implements StoredCollection {
     @Override
     public synchronized long getLatestTs() {
         return lastCommitTs;
-    }
-
-    @Override
-    public synchronized Stream<Long> scanVersions() {
-        versionScanCount++;
-        return StoredCollection.listVersions(reference.listDocuments(), reference.listVersionedDeletes());
-    }
-
-    @Override
-    public synchronized void scanDeletes(Consumer<VersionedDelete> sink) {
-        reference.listVersionedDeletes().forEach(sink);
     }
 }

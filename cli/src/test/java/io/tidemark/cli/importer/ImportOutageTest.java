@@ -17,7 +17,6 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -127,10 +126,10 @@ class ImportOutageTest {
         }
     }
 
-    /** The one response body is valid as a collection, a search result, a pin and the last page of a scan. */
+    /** The one response body is valid as a collection and as a search result. */
     private static HttpServer startBroker(Consumer<String> requestListener) throws IOException {
         byte[] body = """
-                {"snapshot_ts": 1, "pin_id": "p", "hits": [], "documents": [], "deletes": []}
+                {"snapshot_ts": 1, "hits": []}
                 """.getBytes(UTF_8);
         HttpServer broker = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         broker.createContext("/", exchange -> {
@@ -166,20 +165,6 @@ class ImportOutageTest {
             writer.flushBatches();
 
             assertThatThrownBy(target::finishImport).hasMessageContaining("accepted a loss");
-        } finally {
-            broker.stop(0);
-        }
-    }
-
-    @Test
-    void holdsAPinWhileScanningDeletes() throws IOException {
-        List<String> requests = new CopyOnWriteArrayList<>();
-        HttpServer broker = startBroker(requests::add);
-        try (TidemarkClient client = createClient(broker)) {
-            new StoredCollection.Remote(client, "c").scanDeletes(_ -> {});
-
-            assertThat(requests)
-                    .containsSubsequence("POST /v1/pins", "POST /v1/collections/c/scan", "DELETE /v1/pins/p");
         } finally {
             broker.stop(0);
         }

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.client.Document;
 import io.tidemark.client.Patch;
 import io.tidemark.client.StoredDocument;
+import io.tidemark.client.VersionUnit;
 import io.tidemark.client.WriteRequest;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +26,7 @@ class VersionedImportTest {
 
     private FakeCollection collection = new FakeCollection();
     private BatchWriter writer;
+    private VersionUnit unit = VersionUnit.MICROSECONDS;
 
     /** An empty {@code text} makes the row a delete. */
     private static String formatRow(int micros, String text) {
@@ -37,9 +37,11 @@ class VersionedImportTest {
         writer = collection.createWriter(batchSize);
         byte[] content = ("at,id,text,deleted\n" + String.join("", rows)).getBytes(UTF_8);
         new DocumentReader(MAPPING, UTF_8)
-                .readOperations("file", new ByteArrayInputStream(content), writer::addOperation);
+                .readOperations(
+                        "file",
+                        new ByteArrayInputStream(content),
+                        operation -> writer.addOperation(operation.convertDate(unit)));
         writer.flushBatches();
-        writer.checkVersionTies();
     }
 
     private List<String> listTexts() {
@@ -47,147 +49,8 @@ class VersionedImportTest {
     }
 
     @Test
-    void laterRowOfOneMillisecondWinsAndKeepsAVersionInMilliseconds() {
-        for (int batchSize : List.of(10, 10, 1)) {
-            importRows(batchSize, formatRow(123100, "draft"), formatRow(123200, ""), formatRow(123900, "final"));
-
-            assertThat(listTexts()).containsExactly("final");
-        }
-        assertThat(collection.listDocuments().getFirst().version())
-                .isEqualTo(Instant.parse("2026-03-04T10:00:00.123Z").toEpochMilli());
-    }
-
-    @Test
-    void tieWithAnEarlierImportFailsAndHoldsTheCheckpoint() {
-        importRows(1, formatRow(123500, "stored"));
-
-        for (String row : List.of(formatRow(123900, "later"), formatRow(123000, ""))) {
-            assertThatThrownBy(() -> importRows(1, row)).hasMessageContainingAll("file:2", "same millisecond");
-            assertThat(listTexts()).containsExactly("stored");
-            assertThat(writer.getCommittedPosition().rowCount()).isZero();
-        }
-    }
-
-    @Test
-    void olderDeleteWithoutTrailingZerosFails() {
-        importRows(1, formatRow(100456, "stored"));
-
-        for (int fraction : List.of(100, 10, 1)) {
-            assertThatThrownBy(() -> importRows(1, formatRow(fraction, ""))).hasMessageContaining("same millisecond");
-            assertThat(listTexts()).containsExactly("stored");
-        }
-    }
-
-    @Test
-    void deleteWithoutAFractionIsExactAmongFinerDates() {
-        String delete = "2026-03-04 10:00:00+00,a,,true\n";
-        importRows(1, "2026-03-04 10:00:00.000456+00,a,stored,false\n");
-
-        assertThatThrownBy(() -> importRows(10, delete, "2026-03-04 10:00:07.123456+00,b,other,false\n"))
-                .hasMessageContainingAll("file:2", "same millisecond");
-        assertThat(listTexts()).containsExactlyInAnyOrder("stored", "other");
-    }
-
-    @Test
-    void deleteInAFeedOfWholeSecondsAppliesAtTheStoredDate() {
-        importRows(1, "2026-03-04 10:00:00+00,a,stored,false\n");
-        importRows(1, "2026-03-04 10:00:00+00,a,,true\n");
-
-        assertThat(listTexts()).isEmpty();
-    }
-
-    @Test
-    void deleteWithoutAFractionAppliesAfterItsOwnUpsertAmongFinerDates() {
-        importRows(1, "2026-03-04 10:00:07.123456+00,b,other,false\n");
-        importRows(1, "2026-03-04 10:00:00+00,a,stored,false\n", "2026-03-04 10:00:00+00,a,,true\n");
-
-        assertThat(listTexts()).containsExactly("other");
-    }
-
-    @Test
-    void deleteWithAnIntegerVersionAppliesAtTheStoredVersion() {
-        importRows(1, "5000,a,stored,false\n", "5001,b,other,false\n");
-        importRows(1, "5000,a,,true\n");
-
-        assertThat(listTexts()).containsExactly("other");
-    }
-
-    @Test
-    void versionsWithFractionsNeedNoPrecisionRecord() {
-        importRows(1, "2026-03-04 10:00:07.123456+00,b,other,false\n");
-
-        assertThat(collection.scanVersions()).hasSize(1);
-    }
-
-    @Test
-    void olderDeleteWithoutAFractionFailsAfterTheOtherFractionsAreReplaced() {
-        importRows(
-                10, "2026-03-04 10:00:00.000456+00,a,stored,false\n", "2026-03-04 10:00:07.123456+00,b,other,false\n");
-        assertThatThrownBy(() -> importRows(1, "2026-03-04 10:00:00+00,a,,true\n"))
-                .hasMessageContaining("same millisecond");
-
-        importRows(1, "2026-03-04 10:00:08+00,b,replaced,false\n");
-
-        assertThatThrownBy(() -> importRows(1, "2026-03-04 10:00:00+00,a,,true\n"))
-                .hasMessageContaining("same millisecond");
-    }
-
-    @Test
-    void olderDeleteWithoutAFractionFails() {
-        checkOlderDeleteWithoutAFraction();
-    }
-
-    @Test
-    void olderDeleteWithoutAFractionFailsAmongManyDatesInWholeSeconds() {
-        importRows(
-                1000,
-                IntStream.range(0, 1000)
-                        .mapToObj(index -> "2026-03-04 09:00:00+00," + index + ",other,false\n")
-                        .toArray(String[]::new));
-
-        checkOlderDeleteWithoutAFraction();
-    }
-
-    /** Release 0.4.0 sent this same request for the dates 10:00:00.000456 and 10:00:00. */
-    @Test
-    @ExpectedFailure(bug = "clients/import_older_delete_wins", message = "Expecting code to raise a throwable")
-    void olderDeleteWithoutAFractionFailsForARowOfAnEarlierRelease() {
-        long version = Instant.parse("2026-03-04T10:00:00.000456Z").toEpochMilli();
-        collection.commitWrite(WriteRequest.ofUpserts(List.of(new Document("a", "stored").withVersion(version))));
-
-        assertThatThrownBy(() -> importRows(1, "2026-03-04 10:00:00+00,a,,true\n"))
-                .hasMessageContaining("same millisecond");
-    }
-
-    private void checkOlderDeleteWithoutAFraction() {
-        importRows(1, "2026-03-04 10:00:00.000456+00,a,stored,false\n");
-
-        assertThatThrownBy(() -> importRows(1, "2026-03-04 10:00:00+00,a,,true\n"))
-                .hasMessageContaining("same millisecond");
-    }
-
-    @Test
-    void equalContentDoesNotAdmitAnOlderDelete() {
-        importRows(1, formatRow(123900, "stored"));
-
-        assertThatThrownBy(() -> importRows(1, formatRow(123100, "stored"), formatRow(123500, "")))
-                .hasMessageContaining("same millisecond");
-        assertThat(listTexts()).containsExactly("stored");
-    }
-
-    @Test
-    void deleteWithTheDateOfItsUpsertCanBeRepeated() {
-        importRows(1, formatRow(123500, "text"), formatRow(123500, ""));
-        importRows(1, formatRow(123500, "text"), formatRow(123500, ""));
-        importRows(1, formatRow(122500, "older"));
-
-        assertThat(listTexts()).isEmpty();
-    }
-
-    @Test
-    void importsLeaveTheLatestRowUnlessOneFails() {
+    void importsLeaveTheLatestRowInAnyOrder() {
         Random random = new Random(1);
-        int successCount = 0;
         for (int trial = 0; trial < 300; trial++) {
             collection = new FakeCollection();
             List<String> rows = new ArrayList<>();
@@ -199,19 +62,60 @@ class VersionedImportTest {
             }
             Collections.shuffle(rows, random);
             int splitIndex = random.nextInt(rows.size());
-            try {
-                importRows(1 + random.nextInt(4), rows.subList(0, splitIndex).toArray(String[]::new));
-                importRows(
-                        1 + random.nextInt(4),
-                        rows.subList(splitIndex, rows.size()).toArray(String[]::new));
-            } catch (ImportException failure) {
-                assertThat(failure).hasMessageContaining("same millisecond");
-                continue;
-            }
-            successCount++;
+            importRows(1 + random.nextInt(4), rows.subList(0, splitIndex).toArray(String[]::new));
+            importRows(
+                    1 + random.nextInt(4), rows.subList(splitIndex, rows.size()).toArray(String[]::new));
+
             assertThat(String.join("", listTexts())).as("%s", rows).isEqualTo(latestText);
         }
-        assertThat(successCount).isGreaterThan(150);
+    }
+
+    @Test
+    void skipsAnOlderDeleteWithoutAFractionAndAppliesOneAtTheStoredDate() {
+        importRows(1, "2026-03-04 10:00:00.000456+00,a,stored,false\n");
+        importRows(1, "2026-03-04 10:00:00+00,a,,true\n");
+        assertThat(collection.listDocuments())
+                .extracting(StoredDocument::version)
+                .containsExactly(Instant.parse("2026-03-04T10:00:00Z").toEpochMilli() * 1000 + 456);
+
+        importRows(1, "2026-03-04 10:00:00.000456000+00,a,,true\n");
+        assertThat(listTexts()).isEmpty();
+    }
+
+    @Test
+    void refusesDigitsBeyondTheUnit() {
+        assertThatThrownBy(() -> importRows(1, formatRow(1234567, "text")))
+                .hasMessageContainingAll("file:2", "beyond microseconds");
+        unit = VersionUnit.MILLISECONDS;
+        assertThatThrownBy(() -> importRows(1, formatRow(1234, "text")))
+                .hasMessageContainingAll("file:2", "--version-unit microseconds");
+    }
+
+    /** Release 0.4.0 sent this same request for the dates 10:00:00.000456 and 10:00:00. */
+    @Test
+    void olderDeleteWithoutAFractionFailsForARowOfAnEarlierRelease() {
+        unit = VersionUnit.MILLISECONDS;
+        long version = Instant.parse("2026-03-04T10:00:00.000456Z").toEpochMilli();
+        collection.commitWrite(WriteRequest.ofUpserts(List.of(new Document("a", "stored").withVersion(version))));
+
+        assertThatThrownBy(() -> importRows(1, "2026-03-04 10:00:00+00,a,,true\n"))
+                .hasMessageContainingAll("file:2", "same millisecond");
+        assertThat(listTexts()).containsExactly("stored");
+        assertThat(writer.getCommittedPosition().rowCount()).isZero();
+
+        importRows(1, "2026-03-04 09:59:59.999+00,a,,true\n");
+        assertThat(listTexts()).containsExactly("stored");
+        importRows(1, "2026-03-04 10:00:00.001+00,a,,true\n");
+        assertThat(listTexts()).isEmpty();
+    }
+
+    @Test
+    void deleteWithAnIntegerVersionAppliesAtTheStoredVersion() {
+        unit = VersionUnit.MILLISECONDS;
+        importRows(1, "5000,a,stored,false\n", "5001,b,other,false\n");
+        importRows(1, "5000,a,,true\n");
+
+        assertThat(listTexts()).containsExactly("other");
     }
 
     private void importDocument(Document document) {
@@ -369,17 +273,5 @@ class VersionedImportTest {
         collection = new FakeCollection();
         interruptImport(document, 3);
         assertThatThrownBy(() -> importDocument(document)).hasMessageContaining("lacks some of its last attributes");
-    }
-
-    @Test
-    @ExpectedFailure(bug = "clients/import_delete_scan_stalls_on_slow_link", message = "scans of the collection")
-    void deleteWithItsRowsDateInWholeSecondsNeedsNoScan() {
-        importRows(1, "2026-03-04 10:00:00+00,a,stored,false\n");
-        importRows(1, "2026-03-04 10:00:00+00,a,,true\n");
-
-        assertThat(listTexts()).isEmpty();
-        assertThat(collection.getVersionScanCount())
-                .as("scans of the collection")
-                .isZero();
     }
 }

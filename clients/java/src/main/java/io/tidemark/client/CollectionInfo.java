@@ -17,18 +17,20 @@ public record CollectionInfo(
         long createdTs,
         Analyzer analyzer,
         @Nullable Integer vectorDimensions,
+        VersionUnit versionUnit,
         long publishedTs,
         @Nullable String origin) {
     @JsonCreator
     public CollectionInfo {
         analyzer = Objects.requireNonNullElse(analyzer, Analyzer.STANDARD);
+        versionUnit = Objects.requireNonNullElse(versionUnit, VersionUnit.MILLISECONDS);
     }
 
     public CollectionInfo(int partitions, long documentCount, long snapshotTs) {
-        this(partitions, documentCount, snapshotTs, 0, Analyzer.STANDARD, null, 0, null);
+        this(partitions, documentCount, snapshotTs, 0, Analyzer.STANDARD, null, VersionUnit.MILLISECONDS, 0, null);
     }
 
     public CollectionSettings toSettings() {
-        return new CollectionSettings(partitions, analyzer, vectorDimensions);
+        return new CollectionSettings(partitions, analyzer, vectorDimensions, versionUnit);
     }
 }

@@ -82,7 +82,10 @@ class OpenApiTest {
 
     @Test
     void everyOperationAndFieldAgreesWithItsSchema() {
-        callOperation("create_collection", "a", "{'partitions': 2, 'analyzer': 'english', 'vector_dimensions': 2}");
+        callOperation(
+                "create_collection",
+                "a",
+                "{'partitions': 2, 'analyzer': 'english', 'version_unit': 'microseconds', 'vector_dimensions': 2}");
         callOperation("create_collection", "b", "");
         long commitTs = callOperation("write", "a", """
                 {'upserts': [{'id': '1', 'text': 'Red kettles', 'version': 3, 'vector': [1, 0.5],

@@ -87,6 +87,7 @@ public final class Catalog {
         if (existing != null) {
             if (existing.getPartitionCount() != partitionCount
                     || (!command.getIsAnalyzerOmitted() && existing.getAnalyzerValue() != command.getAnalyzerValue())
+                    || (command.hasVersionUnit() && existing.getVersionUnit() != command.getVersionUnit())
                     || existing.getVectorDimensionCount() != command.getVectorDimensionCount()) {
                 throw new TidemarkException(
                         ErrorCode.COLLECTION_EXISTS,
@@ -104,6 +105,7 @@ public final class Catalog {
                 .setOrigin(command.getOrigin())
                 .setPredecessorDroppedTs(dropTsByName.getOrDefault(command.getName(), 0L))
                 .setAnalyzerValue(command.getAnalyzerValue())
+                .setVersionUnitValue(command.getVersionUnitValue())
                 .setVectorDimensionCount(command.getVectorDimensionCount());
         forgottenDropTs.ifPresent(builder::setForgottenDropTs);
         Collection collection = builder.build();
@@ -278,7 +280,8 @@ public final class Catalog {
 
     private static String formatSettings(Collection collection) {
         int dimensionCount = collection.getVectorDimensionCount();
-        return "partitions=" + collection.getPartitionCount() + ", analyzer="
+        return "version_unit=" + collection.getVersionUnit().name().toLowerCase(Locale.ROOT) + ", partitions="
+                + collection.getPartitionCount() + ", analyzer="
                 + collection.getAnalyzer().name().toLowerCase(Locale.ROOT)
                 + (dimensionCount == 0 ? " and no vector_dimensions" : " and vector_dimensions=" + dimensionCount);
     }

@@ -3,6 +3,7 @@ package io.tidemark.broker.api.admin;
 import io.tidemark.api.Limits;
 import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.CreateCollection;
+import io.tidemark.api.proto.VersionUnit;
 import io.tidemark.broker.catalog.PinService;
 import io.tidemark.broker.json.JsonInput;
 import java.time.Duration;
@@ -43,9 +44,15 @@ public final class AdminParser {
         switch (name) {
             case "partitions" -> settings.setPartitionCount(input.readOptionalInteger(1, clusterPartitionCount, 0));
             case "analyzer" -> settings.setIsAnalyzerOmitted(input.isNull()).setAnalyzer(readAnalyzer(input));
+            case "version_unit" -> {
+                if (!input.isNull()) {
+                    settings.setVersionUnit(readVersionUnit(input));
+                }
+            }
             case "vector_dimensions" ->
                 settings.setVectorDimensionCount(input.readOptionalInteger(1, Limits.MAX_VECTOR_DIMENSION_COUNT, 0));
-            default -> throw input.refuseField(otherFieldNames + "partitions, analyzer or vector_dimensions");
+            default ->
+                throw input.refuseField(otherFieldNames + "partitions, analyzer, version_unit or vector_dimensions");
         }
     }
 
@@ -119,6 +126,14 @@ public final class AdminParser {
             case "standard" -> AnalyzerKind.STANDARD;
             case "english" -> AnalyzerKind.ENGLISH;
             default -> throw input.refuseType("multilingual, multilingual_english, standard or english");
+        };
+    }
+
+    private static VersionUnit readVersionUnit(JsonInput input) {
+        return switch (input.readShortString()) {
+            case "milliseconds" -> VersionUnit.MILLISECONDS;
+            case "microseconds" -> VersionUnit.MICROSECONDS;
+            default -> throw input.refuseType("milliseconds or microseconds");
         };
     }
 

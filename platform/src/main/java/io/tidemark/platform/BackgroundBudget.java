@@ -86,6 +86,10 @@ public final class BackgroundBudget {
         }
     }
 
+    public static boolean isInTask() {
+        return CURRENT_TASK.isBound();
+    }
+
     /** Within a task, adds the time that it has waited for the disk to its next pause. */
     static void recordDiskWait(long waitNanos) {
         if (CURRENT_TASK.isBound()) {

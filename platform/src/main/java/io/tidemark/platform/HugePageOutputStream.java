@@ -21,7 +21,7 @@ import java.util.Arrays;
  * Within a task of a {@link BackgroundBudget}, each write to the file may pause.
  */
 public final class HugePageOutputStream extends OutputStream {
-    private static final int HUGE_PAGE_BYTES = 2 << 20;
+    public static final int HUGE_PAGE_BYTES = 2 << 20;
     private static final int INITIAL_BUFFER_BYTES = 1 << 15;
     private static final int GROWTH_FACTOR = 4;
     private static final int SYNC_INTERVAL_BYTES = 4 << 20;
@@ -37,6 +37,16 @@ public final class HugePageOutputStream extends OutputStream {
         // The old file may be a link to an object, which a truncation would destroy.
         Files.deleteIfExists(path);
         file = FileChannel.open(path, CREATE_NEW, WRITE);
+    }
+
+    private HugePageOutputStream(Path path, FileChannel file) {
+        this.path = path;
+        this.file = file;
+    }
+
+    /** Writes from {@code offset}, a multiple of {@link #HUGE_PAGE_BYTES}, in a file that another instance has created. */
+    public static HugePageOutputStream openAt(Path path, long offset) throws IOException {
+        return new HugePageOutputStream(path, FileChannel.open(path, WRITE).position(offset));
     }
 
     @Override

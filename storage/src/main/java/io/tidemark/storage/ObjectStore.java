@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Predicate;
 
@@ -41,6 +42,13 @@ public interface ObjectStore extends AutoCloseable {
                         S3Connection.selectBackupVariables(System.getenv()),
                         S3ObjectStore.IDLE_TIMEOUT)
                 : open(location);
+    }
+
+    /** Returns the server at which {@link #open} finds an S3 location, or empty for AWS. Sends no request. */
+    static Optional<URI> resolveS3Endpoint() {
+        try (S3Connection connection = new S3Connection(System.getenv(), S3ObjectStore.IDLE_TIMEOUT)) {
+            return connection.findEndpoint();
+        }
     }
 
     /** Returns true if {@link #open} would create a directory. */

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -67,6 +68,11 @@ final class S3Connection implements AutoCloseable {
 
     S3Client getClient() {
         return client;
+    }
+
+    /** Returns empty for AWS. Without {@code AWS_ENDPOINT_URL}, the SDK reads other variables, system properties and profiles. */
+    Optional<URI> findEndpoint() {
+        return client.serviceClientConfiguration().endpointOverride();
     }
 
     /** Returns the variables {@code BACKUP_AWS_*} as {@code AWS_*}, or {@code environment} if it has none. */

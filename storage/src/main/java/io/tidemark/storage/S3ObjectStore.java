@@ -5,13 +5,12 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
-import com.google.common.io.CountingInputStream;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.platform.BackgroundBudget;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.HugePageOutputStream;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -31,15 +30,17 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
@@ -52,6 +53,8 @@ final class S3ObjectStore implements ObjectStore {
     static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
     static final long PART_BYTES = 64 << 20;
     private static final int DOWNLOAD_CHUNK_BYTES = 128 << 10;
+    private static final long MIN_RANGE_BYTES = 32 << 20;
+    private static final int MAX_RANGE_COUNT = 4;
     private static final double BACKGROUND_BYTES_PER_CORE_SECOND = 16 << 20;
     private static final int MAX_KEYS_PER_DELETE = 1000;
     /**
@@ -273,32 +276,18 @@ final class S3ObjectStore implements ObjectStore {
 
     @Override
     public InputStream openObject(String key) throws IOException {
-        return wrapResponse(requestObject(key));
+        return startDownload(key);
     }
 
-    private ResponseInputStream<GetObjectResponse> requestObject(String key) throws IOException {
-        return runRequests("download " + key, () -> {
+    private S3Download startDownload(String key) throws IOException {
+        return S3Download.openObject((range, eTag) -> runRequests("download " + key, () -> {
             try {
-                return client.getObject(request -> request.bucket(bucket).key(keyPrefix + key));
+                return client.getObject(request ->
+                        request.bucket(bucket).key(keyPrefix + key).range(range).ifMatch(eTag));
             } catch (NoSuchKeyException absent) {
                 throw new NoSuchFileException(getLocation() + key);
             }
-        });
-    }
-
-    private static InputStream wrapResponse(ResponseInputStream<GetObjectResponse> response) {
-        CountingInputStream content = new CountingInputStream(response);
-        return new FilterInputStream(content) {
-            @Override
-            public void close() throws IOException {
-                if (Objects.equals(response.response().contentLength(), content.getCount())) {
-                    response.close();
-                } else {
-                    // Closing would read the rest of the object, to reuse the connection.
-                    response.abort();
-                }
-            }
-        };
+        }));
     }
 
     @Override
@@ -312,18 +301,59 @@ final class S3ObjectStore implements ObjectStore {
     }
 
     private void downloadObject(String key, Path target, boolean isPaced) throws IOException {
-        ResponseInputStream<GetObjectResponse> response = requestObject(key);
-        try (InputStream content = wrapResponse(response);
+        try (S3Download content = startDownload(key);
                 OutputStream output = new HugePageOutputStream(target)) {
-            DiskLimits.getDisk(target)
-                    .checkUnreservedSpace(
-                            Objects.requireNonNullElse(response.response().contentLength(), 0L));
-            byte[] chunk = new byte[DOWNLOAD_CHUNK_BYTES];
-            for (int length; (length = content.readNBytes(chunk, 0, chunk.length)) > 0; ) {
-                output.write(chunk, 0, length);
-                if (isPaced) {
-                    backgroundRate.acquire(length);
-                }
+            DiskLimits.getDisk(target).checkUnreservedSpace(content.getRemainingBytes());
+            int rangeCount = Math.clamp(content.getRemainingBytes() / MIN_RANGE_BYTES, 1, MAX_RANGE_COUNT);
+            // Other threads would escape the pacing of background work.
+            if (rangeCount == 1 || isPaced || BackgroundBudget.isInTask() || !content.canRequestRanges()) {
+                copyContent(content, output, isPaced);
+            } else {
+                downloadRanges(content, rangeCount, target, output);
+            }
+        }
+    }
+
+    /** Copies the first range to {@code output}, and each other range to {@code target} on its own connection. */
+    private void downloadRanges(S3Download content, int rangeCount, Path target, OutputStream output)
+            throws IOException {
+        long pageBytes = HugePageOutputStream.HUGE_PAGE_BYTES;
+        long rangeBytes = Math.ceilDiv(content.getRemainingBytes(), rangeCount * pageBytes) * pageBytes;
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        try {
+            List<Future<?>> downloads = new ArrayList<>();
+            for (int index = rangeCount - 1; index > 0; index--) {
+                long offset = index * rangeBytes;
+                S3Download range = content.splitAt(offset);
+                downloads.add(executor.submit(() -> {
+                    try (range;
+                            OutputStream rangeOutput = HugePageOutputStream.openAt(target, offset)) {
+                        copyContent(range, rangeOutput, false);
+                        return true;
+                    }
+                }));
+            }
+            copyContent(content, output, false);
+            for (Future<?> download : downloads) {
+                download.get();
+            }
+        } catch (ExecutionException failure) {
+            throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure);
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
+            throw new IOException("Interrupted during the download to " + target, interruption);
+        } finally {
+            executor.shutdownNow();
+            executor.close();
+        }
+    }
+
+    private void copyContent(InputStream content, OutputStream output, boolean isPaced) throws IOException {
+        byte[] chunk = new byte[DOWNLOAD_CHUNK_BYTES];
+        for (int length; (length = content.readNBytes(chunk, 0, chunk.length)) > 0; ) {
+            output.write(chunk, 0, length);
+            if (isPaced) {
+                backgroundRate.acquire(length);
             }
         }
     }

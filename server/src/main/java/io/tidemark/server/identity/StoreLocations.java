@@ -1,29 +1,43 @@
 package io.tidemark.server.identity;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Suppliers;
 import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.node.NodeConfig;
+import io.tidemark.storage.ObjectStore;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 
 /** Compares {@code --object-store} with the location that the controllers have recorded. */
 final class StoreLocations {
+    private static final Supplier<String> S3_ENDPOINT = Suppliers.memoize(() -> ObjectStore.resolveS3Endpoint()
+            .map(url -> url.toString().replaceAll("^[^/]*//([^/]*@)?|/+$", ""))
+            .orElse("AWS"));
+
     private StoreLocations() {}
 
     /** Any other location is a copy of the store, or another path to it. */
     static boolean isBound(NodeConfig config, ObjectStoreBinding binding) {
         return normalizeLocation(config.objectStore()).equals(normalizeLocation(binding.getLocation()))
-                && (!binding.hasEndpoint() || binding.getEndpoint().equals(getEndpoint(config)));
+                && isBoundEndpoint(config, binding);
     }
 
-    /** Returns the S3 endpoint without scheme and credentials, or an empty string for AWS and for a directory. */
+    /** Release 0.5.0 recorded only {@code AWS_ENDPOINT_URL}, and earlier ones nothing. An indexer completes such a binding. */
+    private static boolean isBoundEndpoint(NodeConfig config, ObjectStoreBinding binding) {
+        return !binding.hasEndpoint()
+                || binding.getEndpoint().equals(getEndpoint(config))
+                || (binding.getEndpoint().isEmpty()
+                        && System.getenv().getOrDefault("AWS_ENDPOINT_URL", "").isBlank());
+    }
+
+    /** Returns the S3 endpoint without scheme and credentials, {@code AWS}, or an empty string for a directory. */
     static String getEndpoint(NodeConfig config) {
-        String url = config.objectStore().contains("://") ? System.getenv().getOrDefault("AWS_ENDPOINT_URL", "") : "";
-        return url.strip().replaceAll("^[^/]*//([^/]*@)?|/+$", "");
+        return config.objectStore().contains("://") ? S3_ENDPOINT.get() : "";
     }
 
     static String describeLocation(ObjectStoreBinding binding) {
         return binding.getLocation()
-                + (binding.getEndpoint().isEmpty() ? "" : " (AWS_ENDPOINT_URL " + binding.getEndpoint() + ")");
+                + (binding.getEndpoint().isEmpty() ? "" : " (endpoint " + binding.getEndpoint() + ")");
     }
 
     static String normalizeLocation(String location) {

@@ -230,7 +230,7 @@ public final class StoreOwnership {
         if (isMarked(store, binding)) {
             checkSoleOwner(store);
             StoreMarker marker = new StoreMarker(clusterId, binding.getId());
-            if (!binding.hasEndpoint() && config.objectStore().contains("://")) {
+            if (binding.getEndpoint().isEmpty() && config.objectStore().contains("://")) {
                 var _ = bindStore(marker, binding.getId());
                 return false;
             }

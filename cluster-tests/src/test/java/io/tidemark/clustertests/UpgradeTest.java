@@ -51,7 +51,7 @@ class UpgradeTest {
                 FileLock _ = channel.lock();
                 LocalCluster cluster = LocalCluster.start(new LocalCluster.Options(directory, 0, 2, 1, 3, SETTINGS))) {
             broker = cluster.getBrokers().getFirst();
-            verifyExchanges(exchanges, hasEqualWeights);
+            verifyExchanges(exchanges, release, hasEqualWeights);
             for (String reader : List.of("keyword-reader-0", "vector-reader-0")) {
                 String readerLog = Files.readString(directory.resolve("logs").resolve(reader + ".log"));
                 assertThat(readerLog).doesNotContain("downloading it again");
@@ -69,7 +69,7 @@ class UpgradeTest {
                             .statusCode())
                     .isEqualTo(200);
             await("the delta is flushed and merged").atMost(TIMEOUT).until(() -> isMerged(getStatus(), mergeCount));
-            verifyExchanges(exchanges, hasEqualWeights);
+            verifyExchanges(exchanges, release, hasEqualWeights);
             if (release.equals("0.5.0")) {
                 verifyUnappliedLoss();
             }
@@ -114,7 +114,7 @@ class UpgradeTest {
         }
     }
 
-    private void verifyExchanges(JsonNode exchanges, boolean hasEqualWeights) throws Exception {
+    private void verifyExchanges(JsonNode exchanges, String release, boolean hasEqualWeights) throws Exception {
         for (JsonNode exchange : exchanges) {
             JsonNode body = exchange.get("body");
             if (hasEqualWeights && body.path("mode").asString("").equals("hybrid") && !body.has("weights")) {
@@ -125,7 +125,7 @@ class UpgradeTest {
                     exchange.get("method").asString(),
                     exchange.get("path").asString(),
                     body.isNull() ? "" : body.toString());
-            if (body.has("cursor") && body.has("sort")) {
+            if (body.has("cursor") && body.has("sort") && !release.equals("0.5.0")) {
                 assertThat(response.body()).contains("cursor_expired", "an earlier release");
                 continue;
             }

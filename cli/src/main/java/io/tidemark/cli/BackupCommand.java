@@ -68,8 +68,8 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(
             names = "--verify",
             paramLabel = "all|new",
-            description =
-                    "The objects whose checksums are verified: all of this snapshot (default), or those that no earlier backup has.")
+            description = "The objects whose checksums are verified: all of this snapshot (default), or those that no"
+                    + " earlier backup has.")
     private BackupCopier.Verification verification = BackupCopier.Verification.ALL;
 
     @Option(

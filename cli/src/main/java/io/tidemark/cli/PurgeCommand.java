@@ -54,8 +54,8 @@ public final class PurgeCommand implements Callable<Integer> {
                     .println("Erased everything deleted from "
                             + (purge.collectionKnown() ? collection : "all collections") + " through timestamp "
                             + purge.purgeTs());
-            printProgress(
-                    "Earlier backups and exports still have this data. `tidemark backup --keep DURATION` deletes the backups that are older than DURATION.");
+            printProgress("Earlier backups and exports still have this data. `tidemark backup --keep DURATION` deletes"
+                    + " the backups that are older than DURATION.");
         }
         return 0;
     }

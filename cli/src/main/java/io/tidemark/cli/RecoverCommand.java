@@ -1,6 +1,5 @@
 package io.tidemark.cli;
 
-import io.tidemark.cli.importer.ImportCounts;
 import io.tidemark.cli.recovery.Recovery;
 import io.tidemark.cli.recovery.RecoveryOptions;
 import io.tidemark.client.BrokerOptions;
@@ -59,15 +58,10 @@ public final class RecoverCommand implements Callable<Integer> {
             status = client.getStatusJson();
         }
         try (ObjectStore store = ObjectStore.open(location);
-                ImportCounts counts = new ImportCounts();
                 TidemarkClient client = brokers.createClient(ClientOptions.DEFAULT.withMaxAttemptCount(ATTEMPT_COUNT));
-                Recovery recovery = new Recovery(
-                        store,
-                        client,
-                        options,
-                        name -> ImportCommand.createWriter(client, client, name, counts, 1000, 4),
-                        command.getOut()::println,
-                        command.getErr()::println)) {
+                Recovery recovery =
+                        new Recovery(store, client, options, command.getOut()::println, command.getErr()::println)) {
+
             return recovery.recoverCollections(status) ? 0 : 1;
         }
     }

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
+import com.google.common.reflect.Reflection;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.cli.recovery.Recovery;
+import io.tidemark.cli.recovery.RecoveryOptions;
 import io.tidemark.client.Analyzer;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.DenseVector;
@@ -17,15 +20,19 @@ import io.tidemark.client.Patch;
 import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.VersionUnit;
 import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.testsupport.MinioServer;
 import io.tidemark.testsupport.TcpProxy;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,6 +49,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** {@code backup} and {@code recover} on real processes. */
 class BackupTest {
@@ -149,8 +157,8 @@ class BackupTest {
     /** Covers each setting, an empty collection, and a document that patches have grown beyond the limit of an upsert. */
     private static Map<String, CollectionSettings> createUnusualCollections() {
         CollectionSettings small = CollectionSettings.DEFAULT.withPartitions(1);
-        Map<String, CollectionSettings> settingsByName =
-                new HashMap<>(Map.of("empty", small, "vectors", small.withVectorDimensions(2)));
+        Map<String, CollectionSettings> settingsByName = new HashMap<>(Map.of(
+                "empty", small.withVersionUnit(VersionUnit.MICROSECONDS), "vectors", small.withVectorDimensions(2)));
         settingsByName.forEach(client::createCollection);
         client.write(
                 "vectors",
@@ -220,6 +228,18 @@ class BackupTest {
         long commitTs = writer.writeOperations(6000);
         var _ = runBackup();
         dropCollections();
+        // A named pipe blocks the last partition, so that no run can finish before it is killed.
+        Path object;
+        try (ObjectStore backup = ObjectStore.open(getBackup().toString())) {
+            object = Checkpoints.readNewest(backup, _ -> {}).getManifests(2).getSegmentsList().stream()
+                    .filter(segment -> segment.getThroughTs() >= commitTs && segment.getExpiresTs() == 0)
+                    .map(segment -> getBackup().resolve(segment.getName() + ".rows"))
+                    .findFirst()
+                    .orElseThrow();
+        }
+        Path original = Files.move(object, directory.resolve("original"));
+        assertThat(new ProcessBuilder("mkfifo", object.toString()).start().waitFor())
+                .isZero();
 
         for (String line : List.of("Copying partition 0", "Copying partition 1", "Copying partition 2")) {
             killCommandWhen(
@@ -236,6 +256,7 @@ class BackupTest {
                                         : writer.computeContent(commitTs).size());
             }
         }
+        Files.move(original, object, StandardCopyOption.REPLACE_EXISTING);
         assertThat(listCollectionNames()).isNotEmpty().doesNotContain("tickets");
         // The hidden collections of the killed runs are in this backup's checkpoint.
         Path otherBackup = directory.resolve("other");
@@ -304,6 +325,95 @@ class BackupTest {
         assertThat(result.exitStatus()).isOne();
         assertThat(result.errors()).contains("of partition 2 is damaged", "--salvage");
         assertThat(listCollectionNames()).containsExactly("tickets");
+    }
+
+    @Test
+    void aSegmentThatIsReplacedDuringARecoveryDoesNotCountAsLost() throws Exception {
+        client.createCollection("tickets", 1);
+        String pinId = client.createPin(TIMEOUT).pinId();
+        RandomWriter writer = new RandomWriter(client, "tickets", 300);
+        long commitTs = writer.writeOperations(300);
+
+        assertThat(salvageWhileSegmentsAreReplaced(writer, "pinned", () -> {})).isTrue();
+        assertThat(scanContent(client, "pinned")).isEqualTo(writer.computeContent(commitTs));
+
+        client.releasePin(pinId);
+        Runnable purge = () -> runCommand("purge", "--collection=tickets").requireSuccess();
+        assertThat(salvageWhileSegmentsAreReplaced(writer, "expired", purge)).isFalse();
+        assertThat(listCollectionNames()).doesNotContain("expired");
+    }
+
+    /** Before the first download, runs {@code action}, and then backups until they have deleted the object. */
+    private boolean salvageWhileSegmentsAreReplaced(RandomWriter writer, String newName, Runnable action)
+            throws Exception {
+        var _ = runBackup("--keep=0s");
+        RecoveryOptions options = CommandLine.populateCommand(
+                new RecoveryOptions(),
+                "--collection=tickets",
+                "--as=" + newName,
+                "--salvage",
+                "--report-directory=" + directory);
+        AtomicBoolean isFirstDownload = new AtomicBoolean(true);
+        try (ObjectStore backup = ObjectStore.open(getBackup().toString())) {
+            ObjectStore changing = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+                String key = arguments[0].toString();
+                if (key.endsWith(".rows") && isFirstDownload.getAndSet(false)) {
+                    action.run();
+                    await().atMost(TIMEOUT).until(() -> {
+                        writer.writeOperations(300);
+                        var _ = runBackup("--keep=0s");
+                        return backup.listKeys(key).isEmpty();
+                    });
+                }
+                try {
+                    return method.invoke(backup, arguments);
+                } catch (InvocationTargetException failure) {
+                    throw failure.getTargetException();
+                }
+            });
+            try (Recovery recovery = new Recovery(changing, client, options, _ -> {}, _ -> {})) {
+                return recovery.recoverCollections(client.getStatusJson());
+            }
+        }
+    }
+
+    @Test
+    void purgedTextLeavesTheBackupWithTheLastCheckpointThatHasIt() throws IOException {
+        ErasureMarker marker = new ErasureMarker("purged");
+        client.createCollection(
+                "tickets", CollectionSettings.DEFAULT.withVectorDimensions(ErasureMarker.DIMENSION_COUNT));
+        client.write("tickets", WriteRequest.ofUpserts(List.of(marker.createDocument())));
+        var _ = runBackup();
+        client.write("tickets", WriteRequest.ofDeletes(List.of(marker.id())));
+        assertThat(runCommand("purge", "--collection=tickets").errors()).contains("Earlier backups");
+
+        var _ = runBackup("--keep=1h");
+        assertThat(marker.findFiles(getBackup())).isNotEmpty();
+        var _ = runBackup("--keep=0s");
+        assertThat(marker.findFiles(getBackup())).isEmpty();
+    }
+
+    @Test
+    void aNodeRefusesABackupAsItsStore() throws Exception {
+        var _ = runBackup();
+        String[] names = getBackup().toFile().list();
+        List<String> command = cluster.getNode("indexer-0").command().stream()
+                .map(argument -> argument.startsWith("--object-store=") ? "--object-store=" + getBackup() : argument)
+                .toList();
+        cluster.killNode("indexer-0");
+        Process node = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(getOutputFile().toFile())
+                .start();
+        try {
+            assertThat(node.waitFor(TIMEOUT)).as("the node exits").isTrue();
+        } finally {
+            node.destroyForcibly().waitFor();
+            cluster.restartNode("indexer-0");
+        }
+
+        assertThat(getOutputFile()).content().contains("is a backup", "recover");
+        assertThat(getBackup().toFile().list()).containsExactlyInAnyOrder(names);
     }
 
     private Path getBackup() {

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** {@code recover --salvage} from the store of a running cluster that has lost the middle one of three segments. */
 class SalvageTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final String COPY_NAME = "copy";
     /** Each has its own partition, and loses the file with its name as the extension. */
     private static final List<String> COLLECTIONS = List.of("rows", "text");
 
@@ -86,6 +87,7 @@ class SalvageTest {
                         .map(id -> new Patch(id, Map.of("open", true)))
                         .toList()));
         loseFiles(lostSegments);
+        Path staleCopy = directory.resolve(COPY_NAME);
         Map<String, Entry> expected = new TreeMap<>(Map.of(
                 "replacedLater", new Entry(new Document("replacedLater", "new"), 9L),
                 "new", new Entry(new Document("new", "unflushed"), 10L),
@@ -102,6 +104,9 @@ class SalvageTest {
                         "--report-directory=" + directory)
                 .requireSuccess();
 
+        assertThat(runCommand("recover", "--object-store=" + staleCopy, "--replace", "--salvage")
+                        .errors())
+                .contains("its writes after the checkpoint cannot be read");
         verifyLostText(new TreeMap<>(expected), output);
         verifyLostRows(expected, output);
         client.setIndexingPaused(false);
@@ -179,6 +184,7 @@ class SalvageTest {
                         .hasMessageContaining("snapshot_expired"));
     }
 
+    /** Also copies the damaged store. */
     private void loseFiles(List<SegmentInfo> segments) throws IOException {
         List<String> cacheNodes = Stream.of("indexer", "keyword-reader", "vector-reader")
                 .flatMap(role -> cluster.listNodeNames(role).stream())
@@ -190,6 +196,12 @@ class SalvageTest {
         }
         for (int index = 0; index < COLLECTIONS.size(); index++) {
             Files.delete(store.resolve(segments.get(index).getName() + "." + COLLECTIONS.get(index)));
+        }
+        try (ObjectStore source = ObjectStore.open(store.toString());
+                ObjectStore copy = ObjectStore.open(directory.resolve(COPY_NAME).toString())) {
+            for (String key : source.listKeys("")) {
+                copy.copyObject(source, key, directory);
+            }
         }
         cacheNodes.forEach(cluster::restartNode);
         await().atMost(TIMEOUT)

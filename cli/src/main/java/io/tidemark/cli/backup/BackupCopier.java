@@ -17,8 +17,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
- * Makes one backup. The cluster may delete objects of the chosen checkpoint during the copy. The copy then goes on with a newer
- * checkpoint, of which it lacks only what was flushed or merged meanwhile.
+ * Makes one backup. The cluster may delete objects of the chosen checkpoint during the copy. The copy then goes on with
+ * a newer checkpoint, of which it lacks only what was flushed or merged meanwhile.
  */
 public final class BackupCopier {
     /** Supplies the cluster's newest usable checkpoint, with its {@code snapshot_ts} set. */

@@ -21,8 +21,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * One run's view of a backup location. Open it before the run chooses a checkpoint.
  *
- * <p>Concurrent runs need no lock. A run deletes only objects that existed before its checkpoint and are not in it, which no newer
- * checkpoint can name. A run with an older checkpoint withdraws it if it finds the newer one; otherwise the newer run finds it.
+ * <p>Concurrent runs need no lock. A run deletes only objects that existed before its checkpoint and are not in it,
+ * which no newer checkpoint can name. A run with an older checkpoint withdraws it if it finds the newer one; otherwise
+ * the newer run finds it.
  */
 public final class BackupLocation {
     private static final String STORE_MARKER_PREFIX = "cluster-v1-";
@@ -64,8 +65,8 @@ public final class BackupLocation {
             if (!deletionCandidates.isEmpty()
                     || !initialCheckpointKeys.isEmpty()
                     || !store.listKeys(STORE_MARKER_PREFIX).isEmpty()) {
-                throw new IOException(
-                        "--to is a cluster's object store, or a copy of one; pass an empty location or an earlier backup");
+                throw new IOException("--to is a cluster's object store, or a copy of one; pass an empty location or an"
+                        + " earlier backup");
             }
             BackupMarker.writeMarker(store, clusterId, temporaryDirectory);
         }
@@ -81,7 +82,9 @@ public final class BackupLocation {
         return store;
     }
 
-    /** Throws unless the checkpoint continues the earlier backups. Controllers on restored disks use object keys again. */
+    /**
+     * Throws unless the checkpoint continues the earlier backups. Controllers on restored disks use object keys again.
+     */
     void beginCheckpoint(StoredCheckpoint checkpoint) throws IOException {
         String newestKey = Iterables.getLast(initialCheckpointKeys, "");
         if (newestKey.compareTo(checkpoint.key()) > 0) {
@@ -112,7 +115,9 @@ public final class BackupLocation {
         return verifiedFilesByKey.containsKey(object.getKey());
     }
 
-    /** Makes the backup visible. Returns {@code checkpoint}, or the newer one of a concurrent run that stands in for it. */
+    /**
+     * Makes the backup visible. Returns {@code checkpoint}, or the newer one of a concurrent run that stands in for it.
+     */
     StoredCheckpoint commitCheckpoint(StoredCheckpoint checkpoint) throws IOException {
         StoredCheckpoint newest = selectNewest(checkpoint);
         if (newest.equals(checkpoint)) {

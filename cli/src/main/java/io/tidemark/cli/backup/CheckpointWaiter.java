@@ -14,8 +14,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Finds checkpoints in which all partitions have one snapshot with every write that was acknowledged before the first call. It
- * pins a snapshot only while it waits, so a long copy delays no erasure.
+ * Finds checkpoints in which all partitions have one snapshot with every write that was acknowledged before the first
+ * call. It pins a snapshot only while it waits, so a long copy delays no erasure.
  */
 public final class CheckpointWaiter implements BackupCopier.CheckpointSource {
     private static final Duration PIN_TTL = Duration.ofSeconds(30);

@@ -1,8 +1,11 @@
 package io.tidemark.cli.recovery;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.cli.importer.BatchWriter;
 import io.tidemark.cli.importer.CollectionImport;
+import io.tidemark.cli.importer.ImportCounts;
 import io.tidemark.cli.importer.Operation;
+import io.tidemark.cli.importer.StoredCollection;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.Document;
 import io.tidemark.client.HiddenCollection;
@@ -11,10 +14,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 
-/** Fills a hidden collection with one operation for each id. {@link #close} drops the collection unless it is published. */
+/**
+ * Fills a hidden collection with one operation for each id. {@link #close} drops the collection unless it is published.
+ */
 final class CollectionBuilder implements Closeable {
+    private static final int BATCH_ROW_COUNT = 1000;
+    private static final int CONCURRENT_BATCH_COUNT = 4;
+
     private final TidemarkClient client;
     private final String name;
     private final HiddenCollection hidden;
@@ -25,15 +32,19 @@ final class CollectionBuilder implements Closeable {
     private long documentCount;
 
     CollectionBuilder(
-            TidemarkClient client,
-            String name,
-            CollectionSettings settings,
-            String origin,
-            Function<String, BatchWriter> writerFactory) {
+            TidemarkClient client, String name, CollectionSettings settings, String origin, ImportCounts counts) {
         this.client = client;
         this.name = name;
         hidden = client.createHiddenCollection(name, settings, origin);
-        writer = writerFactory.apply(hidden.getName());
+        // Unlike an import, this needs no fence against an earlier run, whose writes had another hidden name.
+        writer = new BatchWriter(
+                request -> client.write(hidden.getName(), request),
+                () -> {},
+                new StoredCollection.Remote(client, hidden.getName()),
+                Uninterruptibles::sleepUninterruptibly,
+                counts,
+                BATCH_ROW_COUNT,
+                CONCURRENT_BATCH_COUNT);
         target = new CollectionImport(
                 client, new CollectionImport.Options(hidden.getName(), settings, false, null), writer, errors::add);
     }

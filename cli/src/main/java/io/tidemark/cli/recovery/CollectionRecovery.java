@@ -21,8 +21,9 @@ import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restores one collection: optionally {@link #readUnflushedChanges}, then {@link #copyPartition} for each of its partitions, then
- * {@link #publishCollection}. If it is closed before that, nothing remains. One thread uses it at a time.
+ * Restores one collection: optionally {@link #readUnflushedChanges}, then {@link #copyPartition} for each of its
+ * partitions, then {@link #publishCollection}. If it is closed before that, nothing remains. One thread uses it at a
+ * time.
  */
 final class CollectionRecovery implements Closeable {
     private static final int CHANGE_PAGE_SIZE = 1000;
@@ -66,9 +67,10 @@ final class CollectionRecovery implements Closeable {
             unflushedChanges = changes;
         } catch (TidemarkClientException failure) {
             if (failure.getCode().equals("snapshot_expired")) {
-                report.addFinding("Not read: the unflushed writes, because the change feed answers: "
-                        + failure.getError().message());
-            } else if (!failure.getCode().equals("collection_not_found")) {
+                throw new UnrecoverableCollectionException("its writes after the checkpoint cannot be read: "
+                        + failure.getError().message() + ". To salvage without them, pass --latest");
+            }
+            if (!failure.getCode().equals("collection_not_found")) {
                 throw failure;
             }
         }

@@ -5,8 +5,8 @@ import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.cli.backup.ParallelTasks;
 import io.tidemark.cli.exporter.ExportLine;
-import io.tidemark.cli.importer.BatchWriter;
 import io.tidemark.cli.importer.CollectionImport;
+import io.tidemark.cli.importer.ImportCounts;
 import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.TidemarkClient;
@@ -18,20 +18,22 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
 import tools.jackson.databind.JsonNode;
 
-/** One run of {@code recover}. It reads each partition once for all collections, and publishes a collection after its last one. */
+/**
+ * One run of {@code recover}. It reads each partition once for all collections, and publishes a collection after its
+ * last one.
+ */
 public final class Recovery implements Closeable {
     /** A small collection's time is a few round trips, so many are copied at once. */
-    private static final int COLLECTION_THREAD_COUNT = 32;
+    private static final int COLLECTION_THREAD_COUNT = 64;
 
     private final TidemarkClient client;
     private final RecoveryOptions options;
     private final RecoverySource source;
-    private final Function<String, BatchWriter> writerFactory;
+    private final ImportCounts counts = new ImportCounts();
     private final Consumer<String> results;
     private final Consumer<String> messages;
     private final Set<CollectionRecovery> unfinished = ConcurrentHashMap.newKeySet();
@@ -42,13 +44,11 @@ public final class Recovery implements Closeable {
             ObjectStore store,
             TidemarkClient client,
             RecoveryOptions options,
-            Function<String, BatchWriter> writerFactory,
             Consumer<String> results,
             Consumer<String> messages)
             throws IOException {
         this.client = client;
         this.options = options;
-        this.writerFactory = writerFactory;
         this.results = results;
         this.messages = messages;
         source = new RecoverySource(store, options, messages);
@@ -69,7 +69,7 @@ public final class Recovery implements Closeable {
         boolean isOwnStore = checkpoint.getSnapshotTs() == 0
                 && checkpoint.getClusterId().equals(status.path("cluster_id").asString());
         runStep(List.copyOf(unfinished), recovery -> {
-            if (options.salvages && isOwnStore && options.snapshotTs == null) {
+            if (options.salvages && isOwnStore && options.snapshotTs == null && !options.isLatest) {
                 recovery.readUnflushedChanges(
                         RecoveryPoint.findLatest(checkpoint, recovery.getPoint().collection()),
                         checkpoint.getManifestsCount());
@@ -80,14 +80,14 @@ public final class Recovery implements Closeable {
             copyPartition(partition);
         }
         if (hasPublished) {
-            results.accept(
-                    "Documents that were deleted or purged after the printed commit_ts are back; send the later writes again");
+            results.accept("Documents that were deleted or purged after the printed commit_ts are back; send the later"
+                    + " writes again");
         }
         if (hasFailed) {
-            source.findAlternativeKey()
-                    .ifPresent(key -> messages.accept(
-                            "Another checkpoint has all objects of these collections. To restore its snapshot instead, pass --catalog "
-                                    + key));
+            String advice =
+                    "Another checkpoint has the missing objects. To restore its snapshot instead, name each remaining"
+                            + " --collection and pass --catalog ";
+            source.findAlternativeKey().ifPresent(key -> messages.accept(advice + key));
         }
         return !hasFailed;
     }
@@ -146,7 +146,7 @@ public final class Recovery implements Closeable {
                 client,
                 options,
                 point,
-                () -> new CollectionBuilder(client, name, settings, formatOrigin(point), writerFactory),
+                () -> new CollectionBuilder(client, name, settings, formatOrigin(point), counts),
                 report);
     }
 
@@ -194,6 +194,8 @@ public final class Recovery implements Closeable {
     /** Drops the hidden collections of a failed run. After a kill, their leases end instead. */
     @Override
     public void close() throws IOException {
-        IOUtils.close(unfinished);
+        try (counts) {
+            IOUtils.close(unfinished);
+        }
     }
 }

@@ -124,7 +124,10 @@ final class RecoverySource {
                 : RecoveryPoint.findSnapshot(content, collection);
     }
 
-    /** Returns another checkpoint that has the selected collections and their objects. It has other writes, so the operator chooses. */
+    /**
+     * Returns another checkpoint that has the selected collections and their objects. It has other writes, so the
+     * operator chooses.
+     */
     Optional<String> findAlternativeKey() throws IOException {
         Set<String> storedKeys = Set.copyOf(store.listKeys(""));
         return StoredCheckpoint.findNewest(store, content -> {
@@ -146,8 +149,8 @@ final class RecoverySource {
     }
 
     /**
-     * Downloads what {@code collections} need of the partition. If a running cluster has replaced a missing segment meanwhile, this
-     * advances to its newest checkpoint, so that the segment does not count as lost.
+     * Downloads what {@code collections} need of the partition. If a running cluster has replaced a missing segment
+     * meanwhile, this advances to its newest checkpoint, so that the segment does not count as lost.
      */
     StoredPartition loadPartition(int partition, List<Collection> collections)
             throws IOException, InterruptedException {

@@ -32,7 +32,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A temporary local copy of one partition's intact rows and text files, which {@link #close} deletes. Any thread may read it. */
+/**
+ * A temporary local copy of one partition's intact rows and text files, which {@link #close} deletes. Any thread may
+ * read it.
+ */
 final class StoredPartition implements AutoCloseable {
     private static final List<IndexComponent<?>> COMPONENTS = List.of(StoredTextComponent.INSTANCE);
     private static final int DOWNLOAD_THREAD_COUNT = 8;
@@ -51,6 +54,8 @@ final class StoredPartition implements AutoCloseable {
         this.checkpoint = checkpoint;
         this.partition = partition;
         this.directory = directory;
+        // A command that SIGINT or SIGTERM ends does not reach close().
+        directory.toFile().deleteOnExit();
         liveCollectionIds =
                 checkpoint.getCollectionsList().stream().map(Collection::getId).collect(Collectors.toSet());
         segments = checkpoint.getManifests(partition).getSegmentsList().stream()
@@ -110,6 +115,7 @@ final class StoredPartition implements AutoCloseable {
 
     private void downloadObject(ObjectStore store, SegmentObject object) throws IOException {
         Path file = directory.resolve(object.getKey());
+        file.toFile().deleteOnExit();
         try (InputStream content = store.openObject(object.getKey())) {
             Files.copy(content, file);
             SegmentFiles.verifyFile(file, object.file(), _ -> {});
@@ -160,7 +166,10 @@ final class StoredPartition implements AutoCloseable {
         return checkpoint.getManifests(partition).getFlushedTs();
     }
 
-    /** Returns false if merges may have removed rows of the snapshot, because it has expired or the collection was dropped. */
+    /**
+     * Returns false if merges may have removed rows of the snapshot, because it has expired or the collection was
+     * dropped.
+     */
     boolean hasSnapshot(Collection collection, long snapshotTs) {
         return liveCollectionIds.contains(collection.getId())
                 && snapshotTs >= Checkpoints.getOldestSnapshotTs(checkpoint, partition);

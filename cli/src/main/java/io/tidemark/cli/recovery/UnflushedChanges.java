@@ -50,7 +50,10 @@ final class UnflushedChanges {
         return changesByPartitionAndId.computeIfAbsent(partition, _ -> ArrayListMultimap.create());
     }
 
-    /** Passes on each id of {@code rows} or of the partition's changes once, with the changes after {@code flushedTs} applied. */
+    /**
+     * Passes on each id of {@code rows} or of the partition's changes once, with the changes after {@code flushedTs}
+     * applied.
+     */
     void readRows(int partition, long flushedTs, PartitionRows rows, IOConsumer<RecoveredRow> consumer)
             throws IOException {
         ListMultimap<String, Change> changesById = getChanges(partition);

@@ -17,7 +17,7 @@ earlier rows or a list of likely words decided a meaning, had needed a further f
 |---|---|
 | Refusing every named field that no row has | A JSON feed would fail on each day without a delete, even where a misspelling changes nothing. |
 | Only a warning for such a field | A misspelt `--deleted-column` would upsert the deleted rows. |
-| Refusing an id that equals the id column's name in any letter case | Every table of countries has `ID`. A second header such as `ID,Body`, which shares no other name with `id,text`, is therefore a row. |
+| Refusing only the id column's exact name as an id, because tables of countries have `ID` | Tried first. A second header `ID,Body` below `id,text` then became a document silently, which is worse than a refusal that names the option. |
 | Splitting a bracketed cell at commas if it does not parse | A truncated array would become wrong elements. |
 
 **Kept.** The search for the header and its delimiter, which needs the named columns; and the refusal of aligned `psql` cells that continue on

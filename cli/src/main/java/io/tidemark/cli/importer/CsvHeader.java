@@ -116,11 +116,11 @@ final class CsvHeader {
 
     /**
      * Returns whether {@code cells} may be the first line of a concatenated file: they have a byte order mark, the id column's
-     * exact name as their id, or two column names and no digit in their id.
+     * name as their id, or two column names and no digit in their id.
      */
     boolean mayStartOtherFile(List<String> cells) {
         String id = getId(cells);
-        if ((idIndex == 0 && cells.getFirst().startsWith(BYTE_ORDER_MARK)) || id.equals(getId(names))) {
+        if ((idIndex == 0 && cells.getFirst().startsWith(BYTE_ORDER_MARK)) || id.equalsIgnoreCase(getId(names))) {
             return true;
         }
         return id.chars().noneMatch(Character::isDigit)

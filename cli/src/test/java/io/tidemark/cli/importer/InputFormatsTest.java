@@ -133,9 +133,9 @@ class InputFormatsTest {
     @ParameterizedTest
     @ValueSource(strings = {"\uFEFFid,text,team", "\uFEFF\"id\",\"text\",\"team\"", "ID,Text,Team", "id,text,team,"})
     void skipsTheSameHeaderOfAConcatenatedFile(String header) throws IOException {
-        assertThat(readDocuments("id,text,team\nID,Indonesia,app\n" + header + "\n2,text,team\n"))
+        assertThat(readDocuments("id,text,team\nIT,Italy,app\n" + header + "\n2,text,team\n"))
                 .extracting(Document::id)
-                .containsExactly("ID", "2");
+                .containsExactly("IT", "2");
     }
 
     @ParameterizedTest
@@ -156,7 +156,7 @@ class InputFormatsTest {
 
     @Test
     void tellsColumnNamesInARowFromAHeader() throws IOException {
-        assertThat(readDocuments("id,text,language,type\nID,Indonesia,id,\n1,Halo,id,text\n"))
+        assertThat(readDocuments("id,text,language,type\nIDN,Indonesia,id,\n1,Halo,id,text\n"))
                 .hasSize(2);
         assertThatThrownBy(() -> readDocuments("id,text\n1,a\nid,body\n")).hasMessageStartingWith("file:3:");
     }
@@ -423,7 +423,17 @@ class InputFormatsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"halo,id,text", "type,Type,text", "id,Indonesian,x", "Total,,5", "-,-,-", "---,---,---"})
+    @ValueSource(
+            strings = {
+                "halo,id,text",
+                "type,Type,text",
+                "id,Indonesian,x",
+                "ID,Body,Kind",
+                "ID,Indonesia,x",
+                "Total,,5",
+                "-,-,-",
+                "---,---,---"
+            })
     void refusesAnAmbiguousRecordWhateverPrecedesItUnlessRowsAreLiteral(String record) throws IOException {
         for (String previousId : List.of("1", "save")) {
             String content = "id,text,type\n" + previousId + ",a,b\n" + record + "\n";

@@ -216,6 +216,23 @@ class BackupTest {
     }
 
     @Test
+    void aSnapshotHasTheCollectionsThatWereDroppedAfterItOrNamesThem() {
+        List.of("kept", "dropped").forEach(client::createCollection);
+        String pinId = client.createPin(TIMEOUT).pinId();
+        long backupTs = runBackup();
+        long laterTs = client.write("dropped", WriteRequest.ofDeletes(List.of("a")));
+        client.deleteCollection("dropped");
+        var _ = runBackup();
+        client.releasePin(pinId);
+        dropCollections();
+
+        assertThat(runRecover("--snapshot-ts=" + laterTs).errors()).contains("[dropped] cannot be recovered");
+        runRecover("--snapshot-ts=" + backupTs, "--replace").requireSuccess();
+
+        assertThat(listCollectionNames()).containsExactly("dropped", "kept");
+    }
+
+    @Test
     void aKilledRecoveryShowsNoPartialCollectionAndCanBeRepeated() throws Exception {
         client.createCollection("tickets");
         RandomWriter writer = new RandomWriter(client, "tickets", 6000);
@@ -310,8 +327,8 @@ class BackupTest {
     }
 
     @Test
-    void aDamagedBackupPublishesNothing() throws IOException {
-        client.createCollection("tickets");
+    void aDamagedBackupPublishesOnlyASalvageWhichDoesNotCountAsARecovery() throws IOException {
+        List.of("tickets", "empty").forEach(client::createCollection);
         new RandomWriter(client, "tickets", 300).writeOperations(300);
         var _ = runBackup();
         try (ObjectStore backup = ObjectStore.open(getBackup().toString())) {
@@ -324,7 +341,13 @@ class BackupTest {
 
         assertThat(result.exitStatus()).isOne();
         assertThat(result.errors()).contains("of partition 2 is damaged", "--salvage");
-        assertThat(listCollectionNames()).containsExactly("tickets");
+        assertThat(listCollectionNames()).doesNotContain("restored");
+
+        dropCollections();
+        assertThat(runRecover("--collection=tickets", "--salvage", "--report-directory=" + directory)
+                        .requireSuccess())
+                .contains("EXCEPT", "Lost: the text of");
+        assertThat(runRecover().errors()).contains("'tickets' exists in the target cluster");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidemark.cli.recovery;
 
+import com.google.common.base.Joiner;
 import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
@@ -121,10 +122,15 @@ public final class Recovery implements Closeable {
                 + ". Pass --replace to discard its documents, or --collection and --as to restore beside it");
     }
 
-    /** Identifies the source collection and its snapshot. */
-    private static String formatOrigin(RecoveryPoint point) {
-        return "recover:" + point.collection().getName() + ":"
-                + point.collection().getCreatedTs() + ":" + point.getCompleteThroughTs();
+    /** Identifies the source collection, its timestamps, and whether the copy may omit documents. */
+    private String formatOrigin(RecoveryPoint point) {
+        return Joiner.on(':')
+                .join(
+                        options.salvages ? "salvage" : "recover",
+                        point.collection().getName(),
+                        point.collection().getCreatedTs(),
+                        point.getCompleteThroughTs(),
+                        point.getLostAfterTs());
     }
 
     private CollectionRecovery createRecovery(RecoveryPoint point, int targetPartitionCount) {

@@ -10,8 +10,12 @@ import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
@@ -60,8 +64,7 @@ final class RecoverySource {
             return named;
         }
         if (options.snapshotTs != null) {
-            return StoredCheckpoint.findNewest(
-                            store, content -> listMissingNames(content).isEmpty() && hasRequestedSnapshot(content))
+            return findOldestWithSnapshot(keys, options.snapshotTs, messages)
                     .orElseThrow(() ->
                             new IOException("No checkpoint has the collections at --snapshot-ts " + options.snapshotTs
                                     + ". Each has about snapshot_retention of history before the timestamp in its key"
@@ -74,6 +77,32 @@ final class RecoverySource {
                 .forEach(
                         other -> messages.accept("warning: " + other + " is damaged; using the older " + newest.key()));
         return newest;
+    }
+
+    /** The oldest is the best, because a checkpoint lacks the collections that were dropped between the snapshot and itself. */
+    private Optional<StoredCheckpoint> findOldestWithSnapshot(
+            List<String> keys, long snapshotTs, Consumer<String> messages) throws IOException {
+        NavigableSet<String> sortedKeys = new TreeSet<>(keys);
+        String precedingKey = Objects.requireNonNullElse(sortedKeys.lower(Checkpoints.formatKey(snapshotTs)), "");
+        Map<Long, String> earlierNamesById = new TreeMap<>();
+        for (String key : sortedKeys.tailSet(precedingKey)) {
+            Optional<StoredCheckpoint> candidate = StoredCheckpoint.readCheckpoint(store, key);
+            Checkpoint content = candidate.map(StoredCheckpoint::content).orElse(Checkpoint.getDefaultInstance());
+            List<Collection> collections =
+                    listPoints(content).stream().map(RecoveryPoint::collection).toList();
+            if (listMissingNames(content).isEmpty() && hasRequestedSnapshot(content)) {
+                collections.forEach(collection -> earlierNamesById.remove(collection.getId()));
+                if (!earlierNamesById.isEmpty()) {
+                    messages.accept("warning: " + earlierNamesById.values()
+                            + " cannot be recovered at --snapshot-ts, because they were dropped before " + key
+                            + ". If that was a mistake, run recover with only --collection,"
+                            + " which names the last checkpoint that has them");
+                }
+                return candidate;
+            }
+            collections.forEach(collection -> earlierNamesById.put(collection.getId(), collection.getName()));
+        }
+        return Optional.empty();
     }
 
     private boolean hasRequestedSnapshot(Checkpoint content) {

@@ -37,5 +37,7 @@ The cluster of `NewLeaderViewsTest` has 444 nodes and 30 segments in each of 200
 
 `ControllerSimulationTest` compares every client's view with the committed state after each cut, through elections and lost connections.
 
-Not done: a changed placement still goes whole to every node. A mass start now causes [one placement a lane](placement-waits-for-readers.md)
-instead of about 140, so differences would only help during a long rebalancing.
+## Placements
+
+A changed placement went whole to every node, up to twice a second during repairs. A cut now refers to each unchanged assignment by its
+previous index. One added replica in that cluster takes 917 bytes instead of 38,725, or 0.4 MB instead of 17 MB for all nodes.

@@ -3,7 +3,7 @@
 ## Problem
 
 The planner acted every 500 ms on the readers that were alive at that moment. In a simulation of the target cluster, the first reader
-got all 200 partitions, and every later one caused a new chain. Each placement goes whole to about 450 nodes, and each assignment starts
+got all 200 partitions, and every later one caused a new chain. Each placement went whole to about 450 nodes, and each assignment starts
 a download that a later placement cancels.
 
 ## Decision

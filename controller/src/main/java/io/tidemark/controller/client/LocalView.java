@@ -15,6 +15,7 @@ import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.controller.placement.PlacementDifferences;
 import io.tidemark.controller.proto.CollectionPublication;
 import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.ViewUpdate;
@@ -99,8 +100,10 @@ final class LocalView implements ClusterView {
         if (update.getLogShardsCount() > 0) {
             logShards = update.getLogShardsList();
         }
-        if (update.hasPlacement() && !update.getPlacement().getAssignmentsList().equals(assignments)) {
-            assignments = update.getPlacement().getAssignmentsList();
+        if (update.hasPlacement()) {
+            replaceAssignments(update.getPlacement().getAssignmentsList());
+        } else if (update.hasPlacementDifference()) {
+            replaceAssignments(PlacementDifferences.applyDifference(assignments, update.getPlacementDifference()));
         }
         if (update.hasErasurePlan()) {
             erasurePlan = update.getErasurePlan();
@@ -133,6 +136,12 @@ final class LocalView implements ClusterView {
     private boolean isRolledBack(PartitionManifest received) {
         PartitionManifest known = manifests.get(received.getPartition());
         return known != null && ManifestOrder.isNewer(known, received);
+    }
+
+    private void replaceAssignments(List<Assignment> received) {
+        if (!received.equals(assignments)) {
+            assignments = received;
+        }
     }
 
     private void updateManifest(PartitionManifest difference) {

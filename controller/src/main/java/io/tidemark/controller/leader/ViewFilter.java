@@ -46,15 +46,15 @@ final class ViewFilter {
 
     /** @param committed the state after {@code changes} */
     ViewUpdate filterChanges(ViewUpdate changes, ControllerState committed) {
-        if (changes.getManifestsCount() == 0 && !changes.hasPlacement()) {
+        if (changes.getManifestsCount() == 0 && !changes.hasPlacementDifference()) {
             return changes;
         }
         if (followsAllPartitions) {
             return changes;
         }
         BitSet previousPartitions = assignedPartitions;
-        if (changes.hasPlacement()) {
-            assignedPartitions = findAssignedPartitions(changes.getPlacement());
+        if (changes.hasPlacementDifference()) {
+            assignedPartitions = findAssignedPartitions(committed.getPlacement());
         }
         ViewUpdate.Builder filtered = changes.toBuilder().clearManifests();
         for (PartitionManifest difference : changes.getManifestsList()) {

@@ -18,6 +18,7 @@ import io.tidemark.controller.catalog.Catalog;
 import io.tidemark.controller.catalog.DamageRecords;
 import io.tidemark.controller.catalog.Manifests;
 import io.tidemark.controller.catalog.ObjectLedger;
+import io.tidemark.controller.placement.PlacementDifferences;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.IdentifiedCommand;
@@ -118,8 +119,9 @@ public final class ControllerState {
             catalog.startDropHistory(retention.getGcHorizonTs());
         }
         if (entry.hasPlacement()) {
+            changes.setPlacementDifference(PlacementDifferences.computeDifference(
+                    placement.getAssignmentsList(), entry.getPlacement().getAssignmentsList()));
             replacePlacement(entry.getPlacement());
-            changes.setPlacement(placement.toBuilder().clearChains());
         }
         List<Reply> replies = new ArrayList<>();
         for (IdentifiedCommand identified : entry.getCommandsList()) {

@@ -22,7 +22,7 @@ final class ViewChangeTimes {
 
     void recordChanges(ViewUpdate.Builder changes, long ts) {
         changes.getManifestsList().forEach(manifest -> manifestTimestamps[manifest.getPartition()] = ts);
-        if (changes.hasPlacement()) {
+        if (changes.hasPlacementDifference()) {
             placementTs = ts;
         }
     }

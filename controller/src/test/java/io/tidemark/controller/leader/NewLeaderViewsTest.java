@@ -58,7 +58,9 @@ class NewLeaderViewsTest {
         long knownTs = state.getLatestTs();
         Placement.Builder changed = placement.toBuilder();
         changed.getAssignmentsBuilder(0).addPartitions(7);
-        applyEntry(Entry.newBuilder().setPlacement(changed), ControllerFixtures.beginAttempt("indexer-1"));
+        ViewUpdate missed =
+                applyEntry(Entry.newBuilder().setPlacement(changed), ControllerFixtures.beginAttempt("indexer-1"));
+        assertThat(missed.getPlacementDifference().getNewAssignmentsList()).containsExactly(changed.getAssignments(0));
 
         ViewUpdate view = subscribeNodes(knownTs).getFirst();
 
@@ -103,15 +105,19 @@ class NewLeaderViewsTest {
         applyEntry(Entry.newBuilder(), command.build());
     }
 
-    private void applyEntry(Entry.Builder entry, Command command) {
+    private ViewUpdate applyEntry(Entry.Builder entry, Command command) {
         long ts = Math.max(1_800_000_000_000_000L, state.getLatestTs() + 1_000_000);
         entry.addCommandsBuilder()
                 .setCommand(command)
                 .setIssuedTs(ts)
                 .getIdBuilder()
                 .setRequestId(ts);
-        state.applyEntry(
-                1, entry.setFormatVersion(StoredFormat.VERSION).setClockTs(ts).build());
+        return state.applyEntry(
+                        1,
+                        entry.setFormatVersion(StoredFormat.VERSION)
+                                .setClockTs(ts)
+                                .build())
+                .changes();
     }
 
     private static Placement createPlacement() {

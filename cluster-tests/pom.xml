@@ -37,13 +37,6 @@
           <skipIfEmpty>true</skipIfEmpty>
         </configuration>
       </plugin>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- In the file system's order, AvailabilityTest, which takes minutes, could start last. -->
-          <runOrder>alphabetical</runOrder>
-        </configuration>
-      </plugin>
     </plugins>
   </build>
 </project>

@@ -136,7 +136,10 @@ public final class FakeLog implements LogClient {
         Thread thread =
                 Thread.ofPlatform().daemon().start(() -> deliverMutations(partitions, afterTs, consumer, isClosed));
         return () -> {
-            isClosed.set(true);
+            synchronized (controller) {
+                isClosed.set(true);
+                controller.notifyAll();
+            }
             Uninterruptibles.joinUninterruptibly(thread);
         };
     }

@@ -8,6 +8,7 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.indexer.task.StepLoop;
 import io.tidemark.integrity.VerifiedStore;
@@ -15,6 +16,7 @@ import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -118,7 +120,7 @@ public final class StoreInventory {
         List<PartitionManifest> manifests = IntStream.range(0, view.getPartitionCount())
                 .mapToObj(view::getManifest)
                 .toList();
-        Map<String, Long> sizesByKey = store.listObjectSizes(ObjectKeys.PREFIX);
+        Map<String, Long> sizesByKey = listObjectSizes(manifests);
         listedKeyCount = sizesByKey.size();
         IOException failure = null;
         for (PartitionManifest manifest : manifests) {
@@ -139,6 +141,22 @@ public final class StoreInventory {
             throw failure;
         }
         isChecked = true;
+    }
+
+    /** In a versioned bucket, a listing can time out on delete markers. One of a single live segment passes none. */
+    private Map<String, Long> listObjectSizes(List<PartitionManifest> manifests) throws IOException {
+        try {
+            return store.listObjectSizes(ObjectKeys.PREFIX);
+        } catch (IOException e) {
+            LOG.warn("Cannot list the object store; listing each segment instead: {}", e.toString());
+        }
+        Map<String, Long> sizesByKey = new HashMap<>();
+        for (PartitionManifest manifest : manifests) {
+            for (SegmentInfo segment : manifest.getSegmentsList()) {
+                sizesByKey.putAll(store.listObjectSizes(segment.getName() + "."));
+            }
+        }
+        return sizesByKey;
     }
 
     public void close() {

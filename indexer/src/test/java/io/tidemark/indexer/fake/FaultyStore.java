@@ -30,6 +30,9 @@ public final class FaultyStore implements ObjectStore {
 
     public volatile boolean isStreamingFailing;
     public volatile boolean isListingFailing;
+    /** Fails the listings of more than one segment. */
+    public volatile boolean isWideListingFailing;
+
     public volatile boolean isUploadFailing;
     public volatile boolean isDownloadFailing;
     /** Gets the key before each download. */
@@ -80,7 +83,7 @@ public final class FaultyStore implements ObjectStore {
 
     @Override
     public SortedMap<String, Long> listObjectSizes(String prefix) throws IOException {
-        injectFailure(isListingFailing);
+        injectFailure(isListingFailing || (isWideListingFailing && !prefix.endsWith(".")));
         return delegate.listObjectSizes(prefix);
     }
 

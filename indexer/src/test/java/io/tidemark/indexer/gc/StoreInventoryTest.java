@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The manifest names one object of 100 bytes. */
 class StoreInventoryTest {
@@ -81,6 +83,18 @@ class StoreInventoryTest {
         assertFailedInventoryIsNotReported();
         cluster.store.isListingFailing = false;
         assertDamagePrecedesInventory();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 0", "50, 1"})
+    void listsEachSegmentIfTheWholeListingFails(int sizeBytes, int damageCount) throws IOException {
+        Files.write(directory.resolve("store/a1-p0-0.rows"), new byte[sizeBytes]);
+        cluster.store.isWideListingFailing = true;
+
+        inventory.reportMissingObjects();
+
+        assertThat(inventory.isChecked()).isTrue();
+        assertThat(controller.getManifest(0).getDamageList()).hasSize(damageCount);
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.indexer.fake.FaultyStore;
 import io.tidemark.indexer.store.SegmentCache;
 import io.tidemark.integrity.CacheUploader;
 import io.tidemark.integrity.VerifiedStore;
@@ -18,7 +19,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
@@ -97,21 +97,23 @@ class UnreadableCopyTest {
         flush.getEditManifestsBuilder()
                 .addEditsBuilder()
                 .setAttemptId(1)
-                .setFlushedTs(1)
-                .addAddedSegments(segment.toBuilder().setThroughTs(1));
+                .setFlushedTs(2)
+                .addAddedSegments(segment.toBuilder().setThroughTs(1))
+                .addAddedSegments(
+                        segment.toBuilder().setName("a1-p0-1").setAfterTs(1).setThroughTs(2));
         controller.submitCommand(flush.build()).join();
-        Files.delete(objectPath);
-        assertThatIOException().isThrownBy(this::readSegment);
+        // The second segment's copy is readable, and stays on offer because its uploads fail.
+        Files.move(objectPath, copyPath.resolveSibling("a1-p0-1.rows"));
+        ((FaultyStore) store.getObjectStore()).isUploadFailing = true;
+        store.checkObjects(SegmentObject.listObjects(controller.getManifest(0)), _ -> {});
+        assertThat(controller.getManifest(0).getDamageList()).hasSize(2);
 
         try (var uploader = new CacheUploader(store, controller, directory.resolve("cache"), () -> IntStream.of(0))) {
             uploader.start();
-            FakeCluster.AWAIT.until(() -> !listRepairableSegments().isEmpty());
-            FakeCluster.AWAIT
-                    .atMost(Duration.ofSeconds(3))
-                    .untilAsserted(() -> assertThat(listRepairableSegments())
-                            .as("the repairable segments")
-                            .isEmpty());
+            FakeCluster.AWAIT.untilAsserted(
+                    () -> assertThat(listRepairableSegments()).containsExactly("a1-p0-1"));
         }
+        assertThat(copyPath).exists();
     }
 
     private List<String> listRepairableSegments() {

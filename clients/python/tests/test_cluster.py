@@ -76,6 +76,19 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual(len(self.client.get_documents("tickets", ["a", "b"], snapshot_ts=first_ts)["documents"]), 2)
         self.assertEqual(self.client.get_changes("tickets", first_ts)["changes"][0]["patches"], [patch])
 
+    def test_searches_only_the_named_text_fields(self):
+        self.client.create_collection("fields", text_fields={"subject": 3, "notes": 1})
+        upserts = [
+            {"id": "a", "texts": {"subject": "Refund", "notes": "secret"}},
+            {"id": "b", "texts": {"subject": None, "notes": "refund"}},
+        ]
+        self.client.write("fields", upserts=upserts)
+
+        (hit,) = self.client.search("fields", "refund", search_fields=["subject"], highlight=True)["hits"]
+        self.assertEqual(hit["texts"], {"subject": "Refund"})
+        self.assertEqual(hit["highlights"][0]["field"], "subject")
+        self.assertEqual(self.client.get_collection("fields")["text_fields"], {"subject": 3, "notes": 1})
+
     def test_pages_keep_their_snapshot(self):
         self.client.create_collection("pages", vector_dimensions=2)
         ids = [f"{index:02}" for index in range(25)]

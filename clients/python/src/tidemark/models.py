@@ -12,6 +12,7 @@ Filter = Mapping[str, Any]
 class CollectionSettings(TypedDict, total=False):
     partitions: int
     analyzer: Analyzer
+    text_fields: Mapping[str, int]
     vector_dimensions: int
     version_unit: VersionUnit
 
@@ -20,6 +21,7 @@ class CollectionInfo(TypedDict):
     name: str
     partitions: int
     analyzer: Analyzer
+    text_fields: NotRequired[dict[str, int]]
     vector_dimensions: NotRequired[int]
     version_unit: NotRequired[VersionUnit]
     created_ts: int
@@ -30,8 +32,11 @@ class CollectionInfo(TypedDict):
 
 
 class Document(TypedDict):
+    """Has texts in a collection with text_fields, and otherwise text."""
+
     id: str
-    text: str
+    text: NotRequired[str]
+    texts: NotRequired[Mapping[str, str | None]]
     attributes: NotRequired[Mapping[str, AttributeValue | None]]
     version: NotRequired[int]
     vector: NotRequired[Sequence[float]]
@@ -81,6 +86,7 @@ class HighlightOptions(TypedDict, total=False):
 
 class SearchOptions(ScanOptions, total=False):
     fields: Sequence[str]
+    search_fields: Sequence[str]
     mode: Literal["hybrid", "keyword", "vector"]
     vector: Sequence[float]
     filter: Filter
@@ -105,6 +111,7 @@ class _StoredFields(TypedDict):
     commit_ts: int
     version: NotRequired[int]
     text: NotRequired[str]
+    texts: NotRequired[dict[str, str]]
     attributes: NotRequired[dict[str, AttributeValue]]
 
 
@@ -137,13 +144,14 @@ class VectorEntry(TypedDict):
 
 
 class Span(TypedDict):
-    """Offsets into the document's text, in code points like Python's own string indexes."""
+    """Offsets into the document's text or field, in code points like Python's own string indexes."""
 
     start: int
     end: int
 
 
 class Highlight(Span):
+    field: NotRequired[str]
     text: str
     matches: list[Span]
 

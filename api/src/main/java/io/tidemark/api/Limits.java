@@ -6,6 +6,7 @@ public final class Limits {
     public static final int MAX_OPERATION_COUNT = 10_000;
     public static final int MAX_TEXT_BYTES = 1 << 20;
     public static final int MAX_TEXT_FIELD_COUNT = 16;
+    public static final int MAX_TEXT_FIELD_NAME_BYTES = 64;
     public static final int MAX_TEXT_FIELD_WEIGHT = 100;
     public static final int MAX_ID_BYTES = 512;
     public static final int MAX_ATTRIBUTE_COUNT = 256;

@@ -16,6 +16,7 @@ import io.tidemark.cli.importer.ImportException;
 import io.tidemark.cli.importer.ImportInput;
 import io.tidemark.cli.importer.Quoting;
 import io.tidemark.cli.importer.StoredCollection;
+import io.tidemark.cli.importer.TextFieldColumn;
 import io.tidemark.client.Analyzer;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.ClientOptions;
@@ -88,6 +89,12 @@ public final class ImportCommand implements Callable<Integer> {
             paramLabel = "NAME",
             description = "A column or field of the text; repeat to join several. Default: text.")
     private List<String> textColumns = new ArrayList<>();
+
+    @Option(
+            names = "--text-field",
+            paramLabel = "NAME[:WEIGHT]",
+            description = "A column that stays a separate text field; repeatable. Replaces --text-column.")
+    private List<String> textFields = new ArrayList<>();
 
     @Option(
             names = "--version-column",
@@ -169,9 +176,20 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     private int importInputs(List<ImportInput> inputs) throws IOException {
+        if (!textFields.isEmpty() && !textColumns.isEmpty()) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "--text-column joins columns into one text, so it cannot be combined with --text-field");
+        }
+        List<TextFieldColumn> fieldColumns =
+                textFields.stream().map(TextFieldColumn::parseOption).toList();
+        List<String> textNames = fieldColumns.isEmpty()
+                ? textColumns
+                : fieldColumns.stream().map(TextFieldColumn::name).toList();
         ColumnMapping mapping = new ColumnMapping(
                 idColumn,
-                textColumns.isEmpty() ? ColumnMapping.DEFAULT.textColumns() : textColumns,
+                textNames.isEmpty() ? ColumnMapping.DEFAULT.textColumns() : textNames,
+                !fieldColumns.isEmpty(),
                 attributes.stream().map(AttributeColumn::parseOption).toList(),
                 ignoredColumns,
                 new FeedColumns(versionColumn, vectorColumn, deletedColumn));
@@ -180,7 +198,8 @@ public final class ImportCommand implements Callable<Integer> {
         reader.checkColumns(inputs, optionalColumns);
         CollectionImport.Options options = new CollectionImport.Options(
                 collection,
-                new CollectionSettings(partitionCount, analyzer, dimensionCount, versionUnit),
+                new CollectionSettings(partitionCount, analyzer, dimensionCount, versionUnit, null),
+                fieldColumns,
                 vectorColumn != null,
                 checkpointFile);
         try (TidemarkClient client = brokers.createInteractiveClient();

@@ -15,6 +15,12 @@ import tools.jackson.databind.DeserializationFeature;
 
 /** The options of {@code tidemark search} for query conditions, aggregates and the content of hits. */
 final class SearchFeatureOptions {
+    @Option(
+            names = "--search-field",
+            paramLabel = "NAME",
+            description = "Searches and shows only this text field; repeatable.")
+    private @Nullable List<String> searchFields;
+
     @Option(names = "--match", paramLabel = "MODE", description = "any (default), all or filter.")
     private @Nullable MatchMode match;
 
@@ -60,7 +66,7 @@ final class SearchFeatureOptions {
     @Option(
             names = "--field",
             paramLabel = "FIELD",
-            description = "text, attributes, attributes.NAME or vector; repeatable.")
+            description = "text, texts.NAME, attributes, attributes.NAME or vector; repeatable.")
     private @Nullable List<String> fields;
 
     @Option(names = "--highlight", description = "Shows snippets around the matches.")
@@ -79,6 +85,7 @@ final class SearchFeatureOptions {
             throw new IllegalArgumentException("--ascending needs --sort");
         }
         return (facetLimit == null ? request : request.withFacetLimit(facetLimit))
+                .withSearchFields(searchFields)
                 .withMatch(match)
                 .withPhrases(hasPhrases)
                 .withExclusions(hasExclusions)

@@ -43,7 +43,7 @@ final class TerminalOutput {
                     formatScore(hit.score()),
                     formatRank(hit.keyword()),
                     formatRank(hit.vector()),
-                    hit.highlights().isEmpty() ? abbreviateText(hit.text()) : formatSnippets(hit.highlights())));
+                    hit.highlights().isEmpty() ? abbreviateText(formatTexts(hit)) : formatSnippets(hit.highlights())));
         }
         printTable(output, rows);
     }
@@ -117,6 +117,13 @@ final class TerminalOutput {
         return String.format(Locale.ROOT, "%.4f", score);
     }
 
+    private static String formatTexts(Hit hit) {
+        return hit.text()
+                + hit.texts().entrySet().stream()
+                        .map(field -> field.getKey() + ": " + field.getValue())
+                        .collect(Collectors.joining(" | "));
+    }
+
     /** Puts each match in square brackets. */
     private static String formatSnippets(List<Highlight> snippets) {
         List<String> texts = new ArrayList<>();
@@ -125,7 +132,7 @@ final class TerminalOutput {
             for (Highlight.Match match : snippet.matches().reversed()) {
                 text.insert(snippet.getCharIndex(match.end()), ']').insert(snippet.getCharIndex(match.start()), '[');
             }
-            texts.add(text.toString());
+            texts.add((snippet.field() == null ? "" : snippet.field() + ": ") + text);
         }
         return String.join(" ... ", texts);
     }

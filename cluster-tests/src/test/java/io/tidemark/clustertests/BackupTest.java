@@ -169,6 +169,12 @@ class BackupTest {
             IntStream.range(200 * round, 200 * round + 200).forEach(index -> attributes.put("field" + index, index));
             client.write("vectors", WriteRequest.ofPatches(List.of(new Patch("a", attributes))));
         }
+        client.write(
+                "fields",
+                WriteRequest.ofUpserts(List.of(
+                        Document.ofTexts("a", Map.of("subject", "Refund", "Grüße", "退款"), Map.of()),
+                        Document.ofTexts("b", Map.of(), Map.of()))));
+        client.write("fields", WriteRequest.ofPatches(List.of(new Patch("a", Map.of("status", "open")))));
         settingsByName.replaceAll((name, _) -> client.getCollection(name).toSettings());
         return settingsByName;
     }

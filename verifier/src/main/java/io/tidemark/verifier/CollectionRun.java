@@ -18,6 +18,7 @@ import io.tidemark.verifier.history.History;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
@@ -63,7 +64,9 @@ final class CollectionRun {
         this.random = random;
         this.texts = texts;
         this.settings = settings;
-        history = new History(Objects.requireNonNullElse(settings.analyzer(), Analyzer.MULTILINGUAL));
+        history = new History(
+                Objects.requireNonNullElse(settings.analyzer(), Analyzer.MULTILINGUAL),
+                Objects.requireNonNullElse(settings.textFields(), Map.of()));
     }
 
     History recordHistory(Load load, Duration duration) throws InterruptedException, ExecutionException {
@@ -138,7 +141,11 @@ final class CollectionRun {
     }
 
     private RandomValues createValues() {
-        return new RandomValues(random.split(), texts, settings.vectorDimensions());
+        return new RandomValues(
+                random.split(),
+                texts,
+                settings.vectorDimensions(),
+                history.textFieldWeights().keySet().stream().sorted().toList());
     }
 
     private interface Step {

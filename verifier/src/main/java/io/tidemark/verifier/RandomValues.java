@@ -1,6 +1,8 @@
 package io.tidemark.verifier;
 
 import io.tidemark.client.DenseVector;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +14,14 @@ final class RandomValues {
     private final SplittableRandom random;
     private final List<String> texts;
     private final @Nullable Integer dimensionCount;
+    private final List<String> textFieldNames;
 
-    RandomValues(SplittableRandom random, List<String> texts, @Nullable Integer dimensionCount) {
+    RandomValues(
+            SplittableRandom random,
+            List<String> texts,
+            @Nullable Integer dimensionCount,
+            List<String> textFieldNames) {
+        this.textFieldNames = textFieldNames;
         this.random = random;
         this.texts = texts;
         this.dimensionCount = dimensionCount;
@@ -39,6 +47,18 @@ final class RandomValues {
 
     <T> List<T> pickSubset(List<T> elements) {
         return elements.stream().filter(_ -> drawChance(0.4)).toList();
+    }
+
+    /** Returns the collection's text fields, each with {@code probability}, in random order; null if it has none. */
+    @Nullable
+    List<String> pickTextFields(double probability) {
+        if (textFieldNames.isEmpty()) {
+            return null;
+        }
+        List<String> names = new ArrayList<>(textFieldNames);
+        names.removeIf(_ -> !drawChance(probability));
+        Collections.shuffle(names, random);
+        return names;
     }
 
     String pickText() {

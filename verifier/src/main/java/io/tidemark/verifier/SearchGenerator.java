@@ -10,6 +10,7 @@ import io.tidemark.client.Sort;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,10 +47,10 @@ record SearchGenerator(RandomValues values) {
                 .withExact(values.drawChance(0.7))
                 .withFilter(values.drawChance(0.3) ? values.pickElement(FILTERS) : null);
         if (!usesFeatures) {
-            return addWeights(request);
+            return addSearchFields(addWeights(request));
         }
         SearchRequest ranked = request.mode() == SearchMode.VECTOR ? request : addKeywordFeatures(request);
-        return addWeights(ranked)
+        return addSearchFields(addWeights(ranked))
                 .withFields(generateFields())
                 .withExplain(values.drawChance(0.25))
                 .withHighlight(
@@ -68,7 +69,19 @@ record SearchGenerator(RandomValues values) {
         if (values.pickVector() != null && values.drawChance(0.5)) {
             fields.add("vector");
         }
+        Objects.requireNonNullElse(values.pickTextFields(0.4), List.<String>of())
+                .forEach(name -> fields.add("texts." + name));
         return fields;
+    }
+
+    private SearchRequest addSearchFields(SearchRequest request) {
+        List<String> names = values.pickTextFields(0.5);
+        boolean ranksKeywords = request.mode() != SearchMode.VECTOR
+                && (request.weights() == null
+                        || !Objects.equals(request.weights().keyword(), 0.0));
+        return names == null || names.isEmpty() || (!ranksKeywords && request.vector() == null)
+                ? request
+                : request.withSearchFields(names);
     }
 
     private SearchRequest addKeywordFeatures(SearchRequest request) {

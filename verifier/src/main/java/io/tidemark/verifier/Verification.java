@@ -9,6 +9,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -19,7 +20,7 @@ import java.util.concurrent.Future;
 /**
  * Runs traffic on two collections that span all partitions, one with default settings and one with stemming
  * and client vectors. Beside them, a one-partition collection is dropped and re-created with other settings again and
- * again. Another one has texts from a template, whose terms have extreme weights. It touches no other collection.
+ * again. Another one has texts from a template, whose terms have extreme weights, and a last one has text fields. It touches no other collection.
  *
  * @param texts the documents' texts; empty for generated ones
  */
@@ -29,14 +30,17 @@ public record Verification(
     private static final Duration SHORT_LIFETIME = Duration.ofSeconds(15);
     private static final CollectionRun.Load SHORT_LIVED_LOAD = new CollectionRun.Load(2, 1, THINK_TIME);
     private static final CollectionRun.Load CUSTOMIZED_LOAD = new CollectionRun.Load(2, 2, THINK_TIME);
+    private static final CollectionRun.Load TEXT_FIELDS_LOAD = new CollectionRun.Load(1, 1, THINK_TIME);
     private static final CollectionRun.Load TEMPLATE_LOAD = new CollectionRun.Load(1, 1, THINK_TIME);
     // The dimension counts are not multiples of a SIMD width.
     private static final CollectionSettings CUSTOMIZED_SETTINGS =
             new CollectionSettings(null, Analyzer.MULTILINGUAL_ENGLISH, 19);
+    private static final Map<String, Integer> TEXT_FIELDS = Map.of("subject", 3, "body", 1, "notes", 2);
     private static final List<CollectionSettings> SHORT_LIVED_SETTINGS = List.of(
             new CollectionSettings(1, Analyzer.ENGLISH, null),
             new CollectionSettings(1, Analyzer.STANDARD, 70),
-            new CollectionSettings(1, null, null));
+            new CollectionSettings(1, null, null),
+            new CollectionSettings(1, Analyzer.MULTILINGUAL_ENGLISH, 5).withTextFields(TEXT_FIELDS));
 
     /** @param output receives every request and response as NDJSON; must be thread-safe */
     public VerificationReport verifyCluster(Writer output) throws InterruptedException, ExecutionException {
@@ -66,11 +70,19 @@ public record Verification(
                     new SplittableRandom(seed),
                     TextGenerator.generateTemplateTexts(WriteGenerator.DOCUMENT_ID_COUNT));
             Future<History> template = executor.submit(() -> templateRun.recordHistory(TEMPLATE_LOAD, duration));
+            CollectionRun fieldsRun = new CollectionRun(
+                    recorder,
+                    name + "-fields",
+                    CollectionSettings.DEFAULT.withTextFields(TEXT_FIELDS),
+                    new SplittableRandom(seed),
+                    documentTexts);
+            Future<History> fields = executor.submit(() -> fieldsRun.recordHistory(TEXT_FIELDS_LOAD, duration));
             CollectionRun run = new CollectionRun(recorder, name, CollectionSettings.DEFAULT, random, documentTexts);
             List<History> histories = new ArrayList<>();
             histories.add(run.recordHistory(new CollectionRun.Load(writerCount, searcherCount, THINK_TIME), duration));
             histories.add(customized.get());
             histories.add(template.get());
+            histories.add(fields.get());
             histories.addAll(shortLived.get());
             VerificationReport report = VerificationReport.checkHistories(histories, run.getStopNanos());
             // After a violation the collections stay for inspection.
@@ -78,6 +90,7 @@ public record Verification(
                 run.dropCollection();
                 customizedRun.dropCollection();
                 templateRun.dropCollection();
+                fieldsRun.dropCollection();
             }
             return report;
         }

@@ -63,12 +63,24 @@ record WriteGenerator(RandomValues values) {
         if (SPARSE_IDS.contains(id) && values.drawChance(0.4)) {
             attributes.put("sparse", values.pickElement(MIXED_VALUES));
         }
+        Map<String, String> texts = generateTexts();
         return new Document(
                 id,
-                values.pickText(),
+                texts == null ? values.pickText() : "",
                 attributes,
                 values.drawChance(0.3) ? Long.valueOf(generateVersion()) : null,
-                values.drawChance(0.95) ? values.pickVector() : null);
+                values.drawChance(0.95) ? values.pickVector() : null,
+                texts);
+    }
+
+    private @Nullable Map<String, String> generateTexts() {
+        List<String> names = values.pickTextFields(0.7);
+        if (names == null) {
+            return null;
+        }
+        Map<String, String> texts = new LinkedHashMap<>();
+        names.forEach(name -> texts.put(name, values.pickText()));
+        return texts;
     }
 
     List<String> generateIds(int count) {

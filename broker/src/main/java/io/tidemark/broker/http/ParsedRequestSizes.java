@@ -1,6 +1,7 @@
 package io.tidemark.broker.http;
 
 import io.tidemark.api.proto.Filter;
+import io.tidemark.broker.search.FieldSelection;
 import io.tidemark.broker.search.GetRequest;
 import io.tidemark.broker.search.SearchRequest;
 import io.tidemark.broker.write.WriteRequest;
@@ -22,14 +23,17 @@ public final class ParsedRequestSizes {
     }
 
     public static long estimateGetBytes(GetRequest request) {
-        return VALUE_BYTES * request.ids().size()
-                + VALUE_BYTES * request.fields().attributeNames().size();
+        return VALUE_BYTES * request.ids().size() + VALUE_BYTES * countNames(request.fields());
     }
 
     public static long estimateSearchBytes(SearchRequest request) {
         Filter filter = request.filter();
-        return VALUE_BYTES * request.response().fields().attributeNames().size()
+        return VALUE_BYTES * countNames(request.response().fields())
                 + (filter == null ? 0 : estimateFilterBytes(filter));
+    }
+
+    private static int countNames(FieldSelection fields) {
+        return fields.textNames().size() + fields.attributeNames().size();
     }
 
     private static long estimateFilterBytes(Filter filter) {

@@ -4,14 +4,17 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.api.proto.Texts;
 import io.tidemark.api.proto.Value;
 import io.tidemark.broker.catalog.ClientVectors;
 import io.tidemark.broker.search.FieldSelection;
 import java.io.IOException;
+import java.util.function.Predicate;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes the fields of documents and operations into the generator's current object. */
@@ -22,8 +25,10 @@ public final class DocumentWriter {
     public static void writeDocument(
             JsonGenerator json, StoredDocument document, FieldSelection fields, String vectorName) {
         writeUtf8Property(json, "id", document.getId());
-        if (fields.hasText()) {
-            writeUtf8Property(json, "text", document.getText());
+        if (fields.hasAllText()) {
+            writeText(json, document.getText());
+        } else if (fields.hasText()) {
+            writeTexts(json, document.getText(), fields.textNames()::contains);
         }
         if (fields.hasAttributes()) {
             writeAttributes(json, document.getAttributes());
@@ -42,7 +47,7 @@ public final class DocumentWriter {
         writeUtf8Property(json, "id", operation.getId());
         if (!operation.getIsDelete()) {
             if (!operation.getIsPatch()) {
-                writeUtf8Property(json, "text", operation.getText());
+                writeText(json, operation.getText());
             }
             writeAttributes(json, operation.getAttributes());
             writeVector(json, "vector", operation.getVector());
@@ -50,6 +55,24 @@ public final class DocumentWriter {
         if (operation.hasVersion()) {
             json.writeNumberProperty("version", operation.getVersion());
         }
+    }
+
+    private static void writeText(JsonGenerator json, ByteString storedText) {
+        if (TextFields.hasFields(storedText)) {
+            writeTexts(json, storedText, _ -> true);
+        } else {
+            writeUtf8Property(json, "text", storedText);
+        }
+    }
+
+    private static void writeTexts(JsonGenerator json, ByteString storedText, Predicate<String> isSelected) {
+        json.writeObjectPropertyStart("texts");
+        for (Texts.Entry field : TextFields.listFields(storedText)) {
+            if (!field.getName().isEmpty() && isSelected.test(field.getName())) {
+                writeUtf8Property(json, field.getName(), field.getText());
+            }
+        }
+        json.writeEndObject();
     }
 
     public static void writeValue(JsonGenerator json, Value value) {

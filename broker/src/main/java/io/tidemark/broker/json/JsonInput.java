@@ -255,7 +255,7 @@ public final class JsonInput {
         return readInteger(Long.MIN_VALUE, Long.MAX_VALUE);
     }
 
-    long readInteger(long minimum, long maximum) {
+    public long readInteger(long minimum, long maximum) {
         if (getToken() != JsonToken.VALUE_NUMBER_INT
                 || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
                 || parser.getLongValue() < minimum

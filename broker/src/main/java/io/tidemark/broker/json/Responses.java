@@ -90,6 +90,13 @@ public final class Responses {
             }
             json.writeStringProperty(
                     "analyzer", Ascii.toLowerCase(collection.getAnalyzer().name()));
+            if (collection.getTextFieldsCount() > 0) {
+                json.writeObjectPropertyStart("text_fields");
+                collection
+                        .getTextFieldsList()
+                        .forEach(field -> json.writeNumberProperty(field.getName(), field.getWeight()));
+                json.writeEndObject();
+            }
             if (collection.getVectorDimensionCount() > 0) {
                 json.writeNumberProperty("vector_dimensions", collection.getVectorDimensionCount());
             }

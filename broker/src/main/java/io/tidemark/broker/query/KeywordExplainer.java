@@ -3,7 +3,9 @@ package io.tidemark.broker.query;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.Statistics;
+import io.tidemark.api.proto.Texts;
 import io.tidemark.text.Bm25Formula;
 import io.tidemark.text.TermMatcher;
 import java.util.List;
@@ -27,11 +29,13 @@ public final class KeywordExplainer {
         this.matcher = query.createTermMatcher();
     }
 
-    public Explanation explainScore(ByteString text, AnalysisDeadline deadline) {
+    public Explanation explainScore(ByteString storedText, AnalysisDeadline deadline) {
         TermCounter counter = new TermCounter();
-        matcher.visitTokens(text, deadline::checkExpiry, deadline.wrapVisitor(counter));
-        double lengthNorm =
-                Bm25Formula.computeLengthNorm(counter.tokenCount, Bm25Formula.computeAverageLength(statistics));
+        for (Texts.Entry field : TextFields.listFields(storedText)) {
+            counter.weight = field.getWeight();
+            matcher.visitTokens(field.getText(), deadline::checkExpiry, deadline.wrapVisitor(counter));
+        }
+        double lengthNorm = Bm25Formula.computeLengthNorm(counter.length, Bm25Formula.computeAverageLength(statistics));
         // A page can have millions of terms, so each is kept as its index and frequency until it is serialized.
         ImmutableLongArray.Builder occurrences = ImmutableLongArray.builder();
         for (int term = 0; term < counter.frequencies.length; term++) {
@@ -45,7 +49,7 @@ public final class KeywordExplainer {
                 packed -> computeTermScore((int) (packed >>> Integer.SIZE), packed.intValue(), lengthNorm));
         double prefixScore = counter.satisfiesPrefix ? Bm25Formula.PREFIX_SCORE : 0;
         return new Explanation(
-                counter.tokenCount, terms, query.hasPrefix() ? OptionalDouble.of(prefixScore) : OptionalDouble.empty());
+                counter.length, terms, query.hasPrefix() ? OptionalDouble.of(prefixScore) : OptionalDouble.empty());
     }
 
     private TermScore computeTermScore(int term, int frequency, double lengthNorm) {
@@ -57,14 +61,15 @@ public final class KeywordExplainer {
 
     private final class TermCounter implements TermMatcher.Visitor {
         private final int[] frequencies = new int[query.terms().size()];
-        private int tokenCount;
+        private int weight;
+        private int length;
         private boolean satisfiesPrefix;
 
         @Override
         public void visitToken(int term, boolean satisfiesPrefix, int start, int end) {
-            tokenCount++;
+            length += weight;
             if (term >= 0) {
-                frequencies[term]++;
+                frequencies[term] += weight;
             }
             this.satisfiesPrefix |= satisfiesPrefix;
         }

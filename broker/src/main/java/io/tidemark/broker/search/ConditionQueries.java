@@ -105,7 +105,8 @@ record ConditionQueries(
 
     /** Matches the documents that satisfy the conditions. Only {@code "match": "all"} needs the terms for that. */
     private KeywordRequest.Builder createKeywordRequest(int hitCount) {
-        KeywordRequest.Builder keyword = KeywordRequest.newBuilder().setHitCount(hitCount);
+        KeywordRequest.Builder keyword =
+                KeywordRequest.newBuilder().setHitCount(hitCount).setTextFieldMask(request.textFieldMask());
         return getConditions().getMatch() == Match.ALL
                 ? keyword.setConditions(getConditions())
                         .addAllTerms(request.terms())

@@ -76,6 +76,9 @@ final class CursorCodec {
                     .putBoolean(syntax.hasExclusions())
                     .putBoolean(syntax.hasPrefix());
         }
+        for (String name : request.searchFields()) {
+            hasher.putChar('f').putInt(name.length()).putUnencodedChars(name);
+        }
         if (!request.vector().isEmpty()) {
             hasher.putChar('v')
                     .putInt(request.vector().size())

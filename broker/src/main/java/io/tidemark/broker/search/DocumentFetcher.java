@@ -2,6 +2,7 @@ package io.tidemark.broker.search;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.FetchRequest;
 import io.tidemark.api.proto.Lane;
@@ -21,8 +22,10 @@ import java.util.function.ToLongBiFunction;
 /**
  * Reads stored documents in rounds of bounded size. Sizes are unknown before a fetch, so a reader stops at a byte limit,
  * and the limit grows only with the memory that the request has reserved.
+ *
+ * @param searchedFieldMask readers send no other text field, whatever {@code fields} selects
  */
-record DocumentFetcher(SnapshotRead read, FieldSelection fields) {
+record DocumentFetcher(SnapshotRead read, FieldSelection fields, int searchedFieldMask) {
     /** The objects of a stored document, without the contents of its fields. */
     static final long DOCUMENT_OVERHEAD_BYTES = 192;
 
@@ -125,9 +128,11 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields) {
     }
 
     private PendingBatch startBatch(List<ByteString> ids, int maxBytes) {
+        int textFieldMask = fields.hasAllText() ? searchedFieldMask : findNamedFields();
         FetchRequest.Builder request = FetchRequest.newBuilder()
                 .setMaxBytes(maxBytes)
-                .setOmitsText(!fields.hasText())
+                .setOmitsText(!fields.hasAllText() && textFieldMask == 0)
+                .setTextFieldMask(textFieldMask)
                 .setOmitsVector(!fields.hasVector());
         if (!fields.hasAllAttributes()
                 && fields.attributeNames().stream().mapToInt(String::length).sum() <= MAX_SENT_NAME_LENGTH) {
@@ -144,6 +149,18 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields) {
                         Lane.KEYWORD, partitions, ReaderRequest.newBuilder().setFetch(request)),
                 ids,
                 partitions.cardinality());
+    }
+
+    /** Returns a bit for each searched text field that {@code fields} names. */
+    private int findNamedFields() {
+        int namedBits = 0;
+        for (int number = 0; number < read.getCollection().getTextFieldsCount(); number++) {
+            namedBits |= fields.textNames()
+                            .contains(read.getCollection().getTextFields(number).getName())
+                    ? 1 << number
+                    : 0;
+        }
+        return searchedFieldMask == TextFields.ALL_FIELDS ? namedBits : namedBits & searchedFieldMask;
     }
 
     /** Keeps the documents before the first id that some reader did not read. */

@@ -1,6 +1,7 @@
 package io.tidemark.broker.search;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
@@ -69,7 +70,8 @@ public final class DocumentService {
     public DocumentCount countDocuments(String name, SnapshotRequest snapshot, Deadline deadline) {
         return opener.retryAfterDrop(name, deadline, () -> {
             try (SnapshotRead read = opener.openRead(name, snapshot, LANES, deadline)) {
-                long documentCount = read.computeStatistics().getDocumentCount();
+                long documentCount =
+                        read.computeStatistics(TextFields.ALL_FIELDS).getDocumentCount();
                 return new DocumentCount(read.getCollection(), read.getSnapshotTs(), documentCount);
             }
         });

@@ -4,11 +4,20 @@ import io.tidemark.api.AttributeSelector;
 import io.tidemark.api.proto.StoredDocument;
 import java.util.Set;
 
-/** The stored fields that a response returns. {@code attributeNames} matters only without {@code hasAllAttributes}. */
-public record FieldSelection(boolean hasText, boolean hasAllAttributes, Set<String> attributeNames, boolean hasVector) {
-    public static final FieldSelection ALL = new FieldSelection(true, true, Set.of(), true);
-    public static final FieldSelection SEARCH_DEFAULT = new FieldSelection(true, true, Set.of(), false);
-    static final FieldSelection ATTRIBUTES = new FieldSelection(false, true, Set.of(), false);
+/** The stored fields that a response returns. Each set of names matters only if the flag before it is false. */
+public record FieldSelection(
+        boolean hasAllText,
+        Set<String> textNames,
+        boolean hasAllAttributes,
+        Set<String> attributeNames,
+        boolean hasVector) {
+    public static final FieldSelection ALL = new FieldSelection(true, Set.of(), true, Set.of(), true);
+    public static final FieldSelection SEARCH_DEFAULT = new FieldSelection(true, Set.of(), true, Set.of(), false);
+    static final FieldSelection ATTRIBUTES = new FieldSelection(false, Set.of(), true, Set.of(), false);
+
+    public boolean hasText() {
+        return hasAllText || !textNames.isEmpty();
+    }
 
     public boolean hasAttributes() {
         return hasAllAttributes || !attributeNames.isEmpty();
@@ -16,11 +25,11 @@ public record FieldSelection(boolean hasText, boolean hasAllAttributes, Set<Stri
 
     /** Drops the fields that are not selected, so that they use no memory. */
     StoredDocument trimDocument(StoredDocument document) {
-        if (hasText && hasAllAttributes && (hasVector || document.getVector().isEmpty())) {
+        if (hasText() && hasAllAttributes && (hasVector || document.getVector().isEmpty())) {
             return document;
         }
         StoredDocument.Builder trimmed = document.toBuilder();
-        if (!hasText) {
+        if (!hasText()) {
             trimmed.clearText();
         }
         if (!hasAttributes()) {

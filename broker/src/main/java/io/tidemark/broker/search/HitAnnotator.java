@@ -1,8 +1,10 @@
 package io.tidemark.broker.search;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.api.proto.Texts;
 import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.catalog.ClientVectors;
@@ -83,15 +85,25 @@ final class HitAnnotator {
 
     private HitAnnotation annotateHit(RankedHit hit, StoredDocument document) {
         return new HitAnnotation(
-                highlighter == null ? null : highlighter.listSnippets(document.getText(), analysisDeadline),
+                highlighter == null ? null : highlightFields(highlighter, document.getText()),
                 keywordExplainer == null || hit.keyword() == null
                         ? null
                         : keywordExplainer.explainScore(document.getText(), analysisDeadline),
                 keywordExplainer == null || hit.vector() == null ? null : explainVectorScore(document));
     }
 
+    private List<Snippet> highlightFields(Highlighter fieldHighlighter, ByteString storedText) {
+        List<Snippet> snippets = new ArrayList<>();
+        for (Texts.Entry field : TextFields.listFields(storedText)) {
+            for (Snippet snippet : fieldHighlighter.listSnippets(field.getText(), analysisDeadline)) {
+                snippets.add(snippet.withField(field.getName()));
+            }
+        }
+        return snippets;
+    }
+
     private VectorExplanation explainVectorScore(StoredDocument document) {
-        float[] documentVector = getVector(document.getVector(), document.getText());
+        float[] documentVector = getVector(document.getVector(), TextFields.joinFields(document.getText()));
         return new VectorExplanation(
                 computeDotProduct(queryVector, documentVector),
                 Math.sqrt(computeDotProduct(queryVector, queryVector)),

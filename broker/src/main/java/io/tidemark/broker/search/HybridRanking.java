@@ -27,7 +27,7 @@ final class HybridRanking {
         this.read = read;
         this.request = request;
         int window = request.rankWindow();
-        boolean hasConditions = request.parsedQuery().restrictsVectorLane();
+        boolean hasConditions = request.parsedQuery().restrictsVectorLane() && !request.omitsVectorLane();
         // The surplus saves further rounds unless the conditions reject over half of the neighbours.
         int neighbourCount = hasConditions ? 2 * window : window;
         FieldCheck fieldCheck = FieldCheck.fromRequest(request);

@@ -175,7 +175,9 @@ final class LaneRanking {
 
     /** Returns the client's vector or the embedding of the query, or no bytes if the vector lane matches nothing. */
     private static ByteString computeQueryVector(SearchRequest request) {
-        if (request.mode() == SearchMode.HYBRID && !request.parsedQuery().canMatchKeywords()) {
+        if (request.omitsVectorLane()
+                || (request.mode() == SearchMode.HYBRID
+                        && !request.parsedQuery().canMatchKeywords())) {
             return ByteString.EMPTY;
         }
         if (!request.vector().isEmpty()) {
@@ -189,6 +191,7 @@ final class LaneRanking {
     private KeywordRequest.Builder createKeywordRequest(SearchRequest request, @Nullable SearchAfter after) {
         KeywordRequest.Builder builder = KeywordRequest.newBuilder()
                 .addAllTerms(request.terms())
+                .setTextFieldMask(request.textFieldMask())
                 .setHitCount(hitCount)
                 .setReturnsMatchCount(aggregation.countsMatches())
                 .addAllFacetFields(aggregation.facetFields());

@@ -1,6 +1,7 @@
 package io.tidemark.broker.search;
 
 import io.tidemark.broker.query.HighlightOptions;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The search options that never change the ranking, and may therefore differ between pages. */
@@ -16,6 +17,6 @@ public record ResponseOptions(
             return fields;
         }
         return new FieldSelection(
-                true, fields.hasAllAttributes(), fields.attributeNames(), fields.hasVector() || explains);
+                true, Set.of(), fields.hasAllAttributes(), fields.attributeNames(), fields.hasVector() || explains);
     }
 }

@@ -8,6 +8,7 @@ import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Sort;
 import io.tidemark.api.proto.TextConditions.Match;
 import io.tidemark.broker.catalog.ClientVectors;
+import io.tidemark.broker.catalog.CollectionTextFields;
 import io.tidemark.broker.query.ParsedQuery;
 import io.tidemark.broker.query.QuerySyntax;
 import io.tidemark.broker.snapshot.SnapshotRequest;
@@ -18,11 +19,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A validated search with its defaults applied.
  *
+ * @param searchFields sorted and distinct; empty if the request names none
+ * @param textFieldMask the field mask of {@code searchFields}; valid in a result of {@link #bindCollection}
  * @param vector the client's query vector as little-endian float32 components, or empty
  */
 public record SearchRequest(
         ParsedQuery parsedQuery,
         QuerySyntax syntax,
+        List<String> searchFields,
+        int textFieldMask,
         ByteString vector,
         SearchMode mode,
         @Nullable Filter filter,
@@ -47,6 +52,11 @@ public record SearchRequest(
         return parsedQuery.terms();
     }
 
+    /** The built-in embedding of a document depends on all of its text fields, so {@code search_fields} rules it out. */
+    boolean omitsVectorLane() {
+        return !searchFields.isEmpty() && vector.isEmpty();
+    }
+
     /**
      * Checks this search against the collection's settings, and returns it in the collection's tokens. A listing, which has
      * neither terms nor a vector to rank by, becomes a keyword search, so that no rank window ends it.
@@ -63,9 +73,20 @@ public record SearchRequest(
                     "'vector' is required, because collection '" + collection.getName() + "' has vector_dimensions "
                             + collection.getVectorDimensionCount() + "; pass it, or set 'mode' to keyword");
         }
+        int boundMask = CollectionTextFields.computeSearchMask(searchFields, collection);
+        if (omitsVectorLane()
+                && boundMode != SearchMode.KEYWORD
+                && (mode == SearchMode.VECTOR || weights.keyword() == 0)) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "'search_fields' needs the keyword lane, because the built-in embedding covers all text fields;"
+                            + " set 'mode' to keyword, or to hybrid with a keyword weight above 0");
+        }
         return new SearchRequest(
                 boundQuery,
                 syntax,
+                searchFields,
+                boundMask,
                 vector,
                 boundMode,
                 filter,

@@ -37,7 +37,7 @@ public final class SearchService {
         StageTimer timer = new StageTimer(request.response().explains(), deadline.arrivalNanos());
         timer.finishStage("parse");
         long queryDigest = CursorCodec.computeQueryDigest(name, request);
-        List<Lane> lanes = request.mode().getRequiredLanes();
+        List<Lane> lanes = (request.omitsVectorLane() ? SearchMode.KEYWORD : request.mode()).getRequiredLanes();
         if (request.cursor() != null) {
             Cursor cursor = codec.decodeCursor(request.cursor(), request);
             cursor.checkRequest(queryDigest, request.snapshot());
@@ -68,14 +68,14 @@ public final class SearchService {
         PageRanking ranking = rankPage(read, request, position, memory);
         timer.finishStage("rank");
         List<RankedHit> hits = ranking.hits();
-        List<StoredDocument> documents = read.createFetcher(options.getFetchedFields())
+        List<StoredDocument> documents = new DocumentFetcher(read, options.getFetchedFields(), request.textFieldMask())
                 .fetchDocuments(hits.stream().map(RankedHit::id).toList(), memory);
         checkDocuments(hits, documents, position.snapshotTs());
         timer.finishStage("fetch");
         List<HitAnnotation> annotations = HitAnnotator.annotateHits(
                 read.getCollection().getName(), request, ranking.statistics(), hits, documents, deadline, memory);
         Statistics statistics = options.explains() && ranking.statistics().getDocumentCount() == 0
-                ? read.computeStatistics()
+                ? read.computeStatistics(request.textFieldMask())
                 : ranking.statistics();
         timer.finishStage("annotate");
         return new SearchPage(

@@ -2,6 +2,7 @@ package io.tidemark.broker.search;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Stage;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
@@ -172,18 +173,19 @@ final class SnapshotRead implements AutoCloseable {
         return new OutageDiagnosis(context.tree.getReaders()).addOutages(refusal, partitions, deadline);
     }
 
-    /** Returns the document count and the total length. */
-    Statistics computeStatistics() {
+    /** Returns the document count and the total length of the selected text fields. */
+    Statistics computeStatistics(int textFieldMask) {
         return startQuery(
                         Lane.KEYWORD,
                         partitions,
-                        ReaderRequest.newBuilder().setStatistics(StatisticsRequest.getDefaultInstance()))
+                        ReaderRequest.newBuilder()
+                                .setStatistics(StatisticsRequest.newBuilder().setTextFieldMask(textFieldMask)))
                 .awaitResult()
                 .getStatistics();
     }
 
     DocumentFetcher createFetcher(FieldSelection fields) {
-        return new DocumentFetcher(this, fields);
+        return new DocumentFetcher(this, fields, TextFields.ALL_FIELDS);
     }
 
     private BatchScope createScope(Lane lane, BitSet queriedPartitions) {

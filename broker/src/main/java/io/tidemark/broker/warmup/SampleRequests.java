@@ -2,6 +2,8 @@ package io.tidemark.broker.warmup;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.StoredDocument;
@@ -73,9 +75,8 @@ public final class SampleRequests {
     }
 
     private static String selectWords(StoredDocument document, RandomGenerator random) {
-        String text = document.getText()
-                .substring(0, Math.min(MAX_TEXT_BYTES, document.getText().size()))
-                .toStringUtf8();
+        ByteString utf8 = TextFields.joinFields(document.getText());
+        String text = utf8.substring(0, Math.min(MAX_TEXT_BYTES, utf8.size())).toStringUtf8();
         List<String> words = WORD_SPLITTER.splitToList(text);
         if (words.isEmpty() || random.nextInt(LONG_QUERY_INTERVAL) == 0) {
             return text;

@@ -3,19 +3,22 @@ package io.tidemark.broker.write;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.broker.catalog.ClientVectors;
+import io.tidemark.broker.catalog.CollectionTextFields;
 import java.util.List;
 import java.util.OptionalLong;
 
 /** A validated write. Its operations have distinct ids, and no partition yet. */
 public record WriteRequest(List<Operation.Builder> operations, int timeoutMs, OptionalLong commitDeadlineTs) {
-    /** Checks the vectors against the collection's settings, and copies those settings into the operations. */
+    /** Checks the texts and vectors against the collection's settings, and copies those settings into the operations. */
     void bindCollection(Collection collection) {
         int upsertIndex = 0;
         for (Operation.Builder operation : operations) {
             if (!operation.getVector().isEmpty()) {
                 ClientVectors.checkLength("upserts[" + upsertIndex + "].vector", operation.getVector(), collection);
             }
-            upsertIndex += operation.getIsDelete() || operation.getIsPatch() ? 0 : 1;
+            if (!operation.getIsDelete() && !operation.getIsPatch()) {
+                operation.setText(CollectionTextFields.bindText(upsertIndex++, operation.getText(), collection));
+            }
             operation
                     .setAnalyzer(collection.getAnalyzer())
                     .setVectorDimensionCount(collection.getVectorDimensionCount());

@@ -1,11 +1,13 @@
 // The broker's HTTP API, and the API key of this tab.
 
 /**
- * @typedef {{name: string, created_ts: number, vector_dimensions?: number}} Collection
+ * @typedef {{name: string, created_ts: number, vector_dimensions?: number,
+ *   text_fields?: Record<string, number>}} Collection
  * @typedef {{rank: number, score: number}} LaneRank
- * @typedef {{text: string, start: number, end: number, matches: {start: number, end: number}[]}} Highlight
- * @typedef {{id: string, text: string, attributes: Record<string, unknown>, commit_ts: number, score: number,
- *   keyword?: LaneRank, vector?: LaneRank, highlights?: Highlight[]}} Hit
+ * @typedef {{field?: string, text: string, start: number, end: number,
+ *   matches: {start: number, end: number}[]}} Highlight
+ * @typedef {{id: string, text?: string, texts?: Record<string, string>, attributes: Record<string, unknown>,
+ *   commit_ts: number, score: number, keyword?: LaneRank, vector?: LaneRank, highlights?: Highlight[]}} Hit
  * @typedef {{snapshot_ts: number, hits: Hit[], unknown_fields?: string[]}} Page
  * @typedef {{pin_id: string, snapshot_ts: number, expires_ts: number}} Pin
  * @typedef {{partition: number, lag_ms: number | null, delta_row_count: number, segment_count: number,

@@ -10,7 +10,7 @@ import {
   listCollections,
   searchCollection,
 } from "./api.js";
-import { getElement } from "./dom.js";
+import { createElement, getElement } from "./dom.js";
 import { MODES, SNIPPET_LENGTH, showOutcome } from "./results.js";
 import { getSelectedTs, showAnsweredTs, timelineEvents, updateTimeline } from "./timeline.js";
 
@@ -23,6 +23,7 @@ const KEYWORD_OPTIONS = { "match-all": "All words", phrases: "Quoted phrases", p
 
 const form = getElement("#search-form", HTMLFormElement);
 const results = getElement("#results", HTMLElement);
+const searchFields = getElement("#search-fields", HTMLElement);
 const collectionInput = getInput("collection");
 
 /** @type {Collection[]} */
@@ -38,7 +39,7 @@ export function startSearchForm() {
   }
   window.addEventListener("pagehide", () => {
     collectionInput.value = getCollectionName();
-    const states = [...form.querySelectorAll("input")].map(({ id, value, checked }) => [id, { value, checked }]);
+    const states = [...form.querySelectorAll("input")].filter(({ id }) => id).map(({ id, value, checked }) => [id, { value, checked }]);
     sessionStorage.setItem(FORM_ITEM, JSON.stringify(states));
   });
   form.addEventListener("submit", (event) => {
@@ -151,7 +152,8 @@ async function runSearch(signal, outdatedModes) {
     return [];
   }
   updateTimeline({ createdTs: collection.created_ts, latestTs: collection.snapshot_ts });
-  getElement("#vector-row", HTMLElement).hidden = !collection.vector_dimensions;
+  showTextFields(collection);
+getElement("#vector-row", HTMLElement).hidden = !collection.vector_dimensions;
   getInput("vector").placeholder = `A JSON array of ${collection.vector_dimensions} numbers`;
   const ignored = Object.entries(KEYWORD_OPTIONS).flatMap(([id, label]) => (getInput(id).checked ? [label] : []));
   getElement("#ignored-options", HTMLElement).textContent = ignored.length > 0 ? `Ignores: ${ignored.join(", ")}` : "";
@@ -159,7 +161,9 @@ async function runSearch(signal, outdatedModes) {
     return "Type a query.";
   }
 
-  let snapshotTs = getSelectedTs() ?? collection.snapshot_ts;
+  if (listSearchFields()?.length === 0) { return "Select a field to search."; }
+
+let snapshotTs = getSelectedTs() ?? collection.snapshot_ts;
   /** @type {string[]} */
   const unknownFields = [];
   const searchMode = async (/** @type {Mode} */ mode) => {
@@ -181,7 +185,12 @@ async function runSearch(signal, outdatedModes) {
   };
   const searches = [];
   for (const mode of /** @type {Mode[]} */ (["vector", "keyword", "hybrid"])) {
-    // Without a snapshot, the first mode that succeeds fixes it.
+    if (mode === "vector" && listSearchFields() && !collection.vector_dimensions) {
+outdatedModes.delete(mode);
+showOutcome(mode, "The built-in embedding covers all fields, so this search does not use it.");
+continue;
+}
+// Without a snapshot, the first mode that succeeds fixes it.
     searches.push(snapshotTs === undefined ? await searchMode(mode) : searchMode(mode));
   }
   return Promise.all(searches);
@@ -198,6 +207,29 @@ async function describeCollection(name) {
     return findCollection(name) ?? Promise.reject(outcome);
   }
   return outcome instanceof ApiError ? Promise.reject(outcome) : outcome;
+}
+
+/**
+ * Shows a checked box for each text field, unless it already shows those of this collection.
+ * @param {Collection} collection
+ */
+function showTextFields({ name, created_ts, text_fields }) {
+const collectionKey = `${created_ts} ${name}`;
+if (searchFields.dataset.collection !== collectionKey) {
+searchFields.dataset.collection = collectionKey;
+searchFields.hidden = !text_fields;
+searchFields.replaceChildren(...Object.entries(text_fields ?? {}).map(([field, weight]) => {
+const checkbox = Object.assign(createElement("input", ""), { type: "checkbox", value: field, checked: true });
+return createElement("label", "", checkbox, createElement("bdi", "", field), ` ×${weight}`);
+}));
+}
+}
+
+/** Returns undefined if every field is selected. */
+function listSearchFields() {
+const checkboxes = [...searchFields.querySelectorAll("input")];
+const names = checkboxes.filter(({ checked }) => checked).map(({ value }) => value);
+return names.length === checkboxes.length ? undefined : names;
 }
 
 /** @param {string[]} fields */
@@ -218,7 +250,8 @@ function formatRequest(mode, collection, snapshotTs) {
     mode,
     snapshot_ts: snapshotTs,
     query: getInput("query").value,
-    exact: getInput("exact").checked,
+    search_fields: listSearchFields(),
+exact: getInput("exact").checked,
     highlight: { snippet_count: 1, snippet_length: SNIPPET_LENGTH },
     timeout_ms: SEARCH_TIMEOUT_MS,
     ...(mode !== "vector" && {

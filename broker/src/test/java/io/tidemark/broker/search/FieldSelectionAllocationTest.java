@@ -18,7 +18,7 @@ class FieldSelectionAllocationTest {
         Attribute status = createAttribute("status", 1);
         Attribute owners = createAttribute("owners", 100);
         StoredDocument document = createDocument(status, createAttribute("tags", 100_000), owners);
-        FieldSelection fields = new FieldSelection(false, false, Set.of("status", "owners", "absent"), false);
+        FieldSelection fields = new FieldSelection(false, Set.of(), false, Set.of("status", "owners", "absent"), false);
         assertThat(fields.trimDocument(document)).isEqualTo(createDocument(status, owners));
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 

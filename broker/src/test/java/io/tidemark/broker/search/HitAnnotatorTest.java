@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
@@ -59,6 +60,8 @@ class HitAnnotatorTest {
                 ParsedQuery.deferParsing(ByteString.copyFromUtf8("refund"), QuerySyntax.PLAIN)
                         .applyAnalyzer(AnalyzerKind.MULTILINGUAL),
                 QuerySyntax.PLAIN,
+                List.of(),
+                TextFields.ALL_FIELDS,
                 ByteString.EMPTY,
                 SearchMode.KEYWORD,
                 null,

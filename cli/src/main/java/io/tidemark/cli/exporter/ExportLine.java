@@ -14,6 +14,7 @@ public record ExportLine(
         @Nullable Header tidemarkExport,
         @Nullable String id,
         @Nullable String text,
+        @Nullable Map<String, String> texts,
         @Nullable Map<String, Object> attributes,
         @Nullable Long version,
         @Nullable DenseVector vector,
@@ -27,14 +28,15 @@ public record ExportLine(
     public record Trailer(long documentCount, long deleteCount) {}
 
     static ExportLine ofHeader(Header header) {
-        return new ExportLine(header, null, null, null, null, null, null, null);
+        return new ExportLine(header, null, null, null, null, null, null, null, null);
     }
 
     static ExportLine ofDocument(StoredDocument document) {
         return new ExportLine(
                 null,
                 document.id(),
-                document.text(),
+                document.texts() == null ? document.text() : null,
+                document.texts(),
                 document.attributes(),
                 document.version(),
                 document.vector(),
@@ -43,10 +45,10 @@ public record ExportLine(
     }
 
     static ExportLine ofDelete(VersionedDelete delete) {
-        return new ExportLine(null, delete.id(), null, null, delete.version(), null, true, null);
+        return new ExportLine(null, delete.id(), null, null, null, delete.version(), null, true, null);
     }
 
     static ExportLine ofTrailer(Trailer trailer) {
-        return new ExportLine(null, null, null, null, null, null, null, trailer);
+        return new ExportLine(null, null, null, null, null, null, null, null, trailer);
     }
 }

@@ -11,6 +11,8 @@ import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.VersionUnit;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
     public record Options(
             String collection,
             CollectionSettings settings,
+            List<TextFieldColumn> textFields,
             boolean hasVectorColumn,
             @Nullable Path checkpointFile) {}
 
@@ -45,7 +48,7 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
         this.messages = messages;
     }
 
-    /** An existing collection may have another partition count, since that changes no answer. */
+    /** An existing collection may have another partition count, and other weights of its text fields. */
     @Override
     public void requireSettings(CollectionSettings exported) {
         CollectionSettings named = options.settings();
@@ -55,10 +58,11 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
                 named.vectorDimensions() == null ? exported.vectorDimensions() : named.vectorDimensions(),
                 named.versionUnit() == null
                         ? Objects.requireNonNullElse(exported.versionUnit(), VersionUnit.MILLISECONDS)
-                        : named.versionUnit());
+                        : named.versionUnit(),
+                exported.textFields());
         CollectionInfo actual =
                 openCollection(named.partitions() == null ? required.withPartitions(exported.partitions()) : required);
-        checkSettings(required.withVersionUnit(null), actual);
+        checkSettings(required.withVersionUnit(null).withTextFields(null), actual);
         if (required.vectorDimensions() == null && actual.vectorDimensions() != null) {
             throw new ImportException(
                     options.collection(), "the collection has vector_dimensions, but the exported one had none");
@@ -69,12 +73,21 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
 
     @Override
     public void addOperation(Operation operation) {
+        if (info == null
+                && operation.document().texts() != null
+                && options.textFields().isEmpty()
+                && findCollection(client, options.collection()) == null) {
+            throw new ImportException(
+                    operation.formatLocation(),
+                    "the row has 'texts'; to create the collection, name each field with --text-field NAME:WEIGHT");
+        }
         DenseVector vector = operation.document().vector();
         CollectionSettings named = options.settings();
         CollectionInfo opened = openCollection(
                 vector != null && named.vectorDimensions() == null
                         ? named.withVectorDimensions(vector.getDimensionCount())
                         : named);
+        checkTexts(operation, opened.textFields());
         Integer dimensionCount = opened.vectorDimensions();
         if (vector != null && (dimensionCount == null || dimensionCount != vector.getDimensionCount())) {
             throw new ImportException(
@@ -97,6 +110,26 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
         } else {
             checkpointedWriter.addOperation(converted);
         }
+    }
+
+    private static void checkTexts(Operation operation, @Nullable Map<String, Integer> textFields) {
+        Map<String, String> texts = operation.document().texts();
+        if (texts == null && textFields != null && !operation.isDelete()) {
+            throw new ImportException(
+                    operation.formatLocation(),
+                    "the row has one text, but the collection has " + describeTextFields(textFields)
+                            + "; name the columns with --text-field");
+        }
+        if (texts != null && (textFields == null || !textFields.keySet().containsAll(texts.keySet()))) {
+            throw new ImportException(
+                    operation.formatLocation(),
+                    "the row has the text fields " + texts.keySet() + ", but the collection has "
+                            + describeTextFields(textFields));
+        }
+    }
+
+    private static String describeTextFields(@Nullable Map<String, Integer> textFields) {
+        return textFields == null ? "no text_fields" : "text_fields " + Json.MAPPER.writeValueAsString(textFields);
     }
 
     /**
@@ -146,8 +179,19 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
         if (info != null) {
             return info;
         }
-        CollectionInfo opened = getOrCreateCollection(settingsIfNew);
+        CollectionInfo opened = getOrCreateCollection(
+                options.textFields().isEmpty()
+                        ? settingsIfNew
+                        : settingsIfNew.withTextFields(TextFieldColumn.createSettings(options.textFields())));
         checkSettings(options.settings(), opened);
+        for (TextFieldColumn column : options.textFields()) {
+            if (!column.isAmong(opened.textFields())) {
+                throw new ImportException(
+                        options.collection(),
+                        "the collection exists with " + describeTextFields(opened.textFields())
+                                + "; correct --text-field " + column.name() + ", or import into a new collection");
+            }
+        }
         if (options.checkpointFile() != null) {
             checkpointedWriter = new CheckpointedWriter(
                     options.checkpointFile(),

@@ -18,19 +18,34 @@ import tools.jackson.databind.node.NullNode;
 
 /**
  * Maps rows to operations. Column names match in any letter case. Every column that has no other role and is not ignored
- * becomes an attribute, as does each member of a JSON object named {@code attributes}.
+ * becomes an attribute, as does each member of a JSON object named {@code attributes}. The members of one named {@code texts} are
+ * text fields.
  *
- * @param textColumns joined with a blank line
+ * @param textColumns joined with a blank line, unless {@code hasTextFields} keeps each as a text field
  * @param attributeColumns fixes the names and types of some attributes
  */
 public record ColumnMapping(
         String idColumn,
         List<String> textColumns,
+        boolean hasTextFields,
         List<AttributeColumn> attributeColumns,
         List<String> ignoredColumns,
         FeedColumns feedColumns) {
     public static final ColumnMapping DEFAULT =
             new ColumnMapping("id", List.of("text"), List.of(), List.of(), FeedColumns.NONE);
+
+    public ColumnMapping(
+            String idColumn,
+            List<String> textColumns,
+            List<AttributeColumn> attributeColumns,
+            List<String> ignoredColumns,
+            FeedColumns feedColumns) {
+        this(idColumn, textColumns, false, attributeColumns, ignoredColumns, feedColumns);
+    }
+
+    String getTextOption() {
+        return hasTextFields ? "--text-field" : "--text-column";
+    }
 
     /** Returns the columns that a CSV header must have. */
     List<String> listRequiredColumns() {
@@ -51,11 +66,15 @@ public record ColumnMapping(
         return name.equalsIgnoreCase("attributes") && value.isObject();
     }
 
-    /** Includes the members of {@code attributes}. */
+    private static boolean isTextObject(String name, JsonNode value) {
+        return name.equalsIgnoreCase("texts") && value.isObject();
+    }
+
+    /** Includes the members of {@code attributes} and {@code texts}. */
     static List<Map.Entry<String, JsonNode>> listFields(Row row) {
         List<Map.Entry<String, JsonNode>> fields = new ArrayList<>(row.fields().entrySet());
         row.fields().forEach((name, value) -> {
-            if (isAttributeObject(name, value)) {
+            if (isAttributeObject(name, value) || isTextObject(name, value)) {
                 fields.addAll(value.properties());
             }
         });
@@ -90,24 +109,82 @@ public record ColumnMapping(
         }
     }
 
-    private Document mapContent(String id, Row row, Map<String, JsonNode> unusedFields) {
-        List<String> texts = new ArrayList<>();
-        List<String> names = listFields(row).stream().map(Map.Entry::getKey).toList();
+    private static List<String> listParagraphs(String column, JsonNode text) {
+        if (text.isArray() && text.valueStream().allMatch(JsonNode::isString)) {
+            return text.valueStream().map(JsonNode::stringValue).toList();
+        }
+        if (text.isContainer()) {
+            throw new IllegalArgumentException("'" + column + "' must be a string or an array of strings");
+        }
+        return text.isNull() ? List.of() : List.of(text.asString());
+    }
+
+    /** Returns the value of each of {@link #textColumns}. The row must have one of them. */
+    private List<Map.Entry<String, JsonNode>> takeTextColumns(Row row, Map<String, JsonNode> unusedFields) {
+        List<String> names = new ArrayList<>(row.fields().keySet());
+        row.fields()
+                .forEach((name, value) ->
+                        names.addAll(isAttributeObject(name, value) ? value.propertyNames() : List.of()));
         boolean hasText = textColumns.stream().anyMatch(column -> containsColumn(names, column));
-        for (String column : textColumns) {
-            JsonNode text = hasText
-                    ? takeOptionalField(row, column, unusedFields)
-                    : takeRequiredField(row, column, "--text-column", unusedFields);
-            if (text.isArray() && text.valueStream().allMatch(JsonNode::isString)) {
-                text.forEach(element -> texts.add(element.stringValue()));
-            } else if (text.isContainer()) {
-                throw new IllegalArgumentException("'" + column + "' must be a string or an array of strings");
-            } else if (!text.isNull()) {
-                texts.add(text.asString());
+        return textColumns.stream()
+                .map(column -> Map.entry(
+                        column,
+                        hasText
+                                ? takeOptionalField(row, column, unusedFields)
+                                : takeRequiredField(row, column, getTextOption(), unusedFields)))
+                .toList();
+    }
+
+    /** Returns null if the row is to have one plain text. */
+    private @Nullable Map<String, String> takeTexts(Row row, Map<String, JsonNode> unusedFields) {
+        boolean hasTextObject =
+                row.fields().entrySet().stream().anyMatch(field -> isTextObject(field.getKey(), field.getValue()))
+                        && !containsColumn(ignoredColumns, "texts")
+                        && (hasTextFields
+                                || (textColumns.equals(DEFAULT.textColumns)
+                                        && !containsColumn(row.fields().keySet(), "text")));
+        if (!hasTextFields && !hasTextObject) {
+            return null;
+        }
+        List<Map.Entry<String, JsonNode>> values = new ArrayList<>();
+        if (hasTextObject) {
+            values.addAll(takeOptionalField(row, "texts", unusedFields).properties());
+            if (hasTextFields) {
+                textColumns.forEach(
+                        column -> values.add(Map.entry(column, takeOptionalField(row, column, unusedFields))));
+            }
+        } else {
+            values.addAll(takeTextColumns(row, unusedFields));
+        }
+        Map<String, String> texts = new LinkedHashMap<>();
+        for (Map.Entry<String, JsonNode> value : values) {
+            String name = hasTextFields ? findName(textColumns, value.getKey()) : value.getKey();
+            if (!value.getValue().isNull()
+                    && !containsColumn(ignoredColumns, name)
+                    && texts.put(name, String.join("\n\n", listParagraphs(name, value.getValue()))) != null) {
+                throw new IllegalArgumentException("text field '" + name + "' appears twice");
             }
         }
+        return texts;
+    }
+
+    /** Returns the element of {@code names} that is {@code name} in any letter case, preferably the same, or else {@code name}. */
+    private static String findName(Collection<String> names, String name) {
+        return names.contains(name)
+                ? name
+                : names.stream().filter(name::equalsIgnoreCase).findFirst().orElse(name);
+    }
+
+    private Document mapContent(String id, Row row, Map<String, JsonNode> unusedFields) {
+        Map<String, String> texts = takeTexts(row, unusedFields);
+        List<String> paragraphs = new ArrayList<>();
+        if (texts == null) {
+            takeTextColumns(row, unusedFields)
+                    .forEach(column -> paragraphs.addAll(listParagraphs(column.getKey(), column.getValue())));
+        }
         DenseVector vector = feedColumns.parseVector(takeOptionalField(row, feedColumns.vectorColumn(), unusedFields));
-        Document document = new Document(id, String.join("\n\n", texts), mapAttributes(unusedFields), null, vector);
+        Document document =
+                new Document(id, String.join("\n\n", paragraphs), mapAttributes(unusedFields), null, vector, texts);
         DocumentCheck.checkLimit("the attribute count", document.attributes().size(), Limits.MAX_ATTRIBUTE_COUNT);
         DocumentCheck.checkLimit(
                 "the count of list elements",
@@ -169,12 +246,7 @@ public record ColumnMapping(
      */
     private @Nullable JsonNode takeField(
             Map<String, JsonNode> fields, String column, Map<String, JsonNode> unusedFields) {
-        String name = fields.containsKey(column)
-                ? column
-                : fields.keySet().stream()
-                        .filter(column::equalsIgnoreCase)
-                        .findFirst()
-                        .orElse(column);
+        String name = findName(fields.keySet(), column);
         if (findAttributeColumn(name) == null) {
             unusedFields.remove(name);
         }

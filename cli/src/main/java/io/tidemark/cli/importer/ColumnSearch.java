@@ -52,7 +52,7 @@ final class ColumnSearch {
                     && mapping.textColumns().stream()
                             .anyMatch(name ->
                                     ColumnMapping.containsColumn(row.fields().keySet(), name));
-            mapping.textColumns().forEach(name -> addColumn("--text-column", name, isText));
+            mapping.textColumns().forEach(name -> addColumn(mapping.getTextOption(), name, isText));
         }
         removeColumns(optionalColumns);
     }

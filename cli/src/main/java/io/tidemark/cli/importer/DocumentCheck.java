@@ -4,6 +4,7 @@ import com.google.common.base.Utf8;
 import io.tidemark.api.Limits;
 import io.tidemark.client.Document;
 import java.util.List;
+import java.util.Map;
 
 /** Finds the values for which a broker would refuse a whole batch, so that the import stops at their own row. */
 final class DocumentCheck {
@@ -13,6 +14,17 @@ final class DocumentCheck {
     static void checkDocument(Document document) {
         checkString("the id", document.id(), Limits.MAX_ID_BYTES);
         checkString("the text", document.text(), Limits.MAX_TEXT_BYTES);
+        if (document.texts() != null) {
+            int totalBytes = 0;
+            for (Map.Entry<String, String> field : document.texts().entrySet()) {
+                if (field.getValue() == null) {
+                    throw new IllegalArgumentException("text field '" + field.getKey() + "' is null");
+                }
+                totalBytes +=
+                        checkString("text field '" + field.getKey() + "'", field.getValue(), Limits.MAX_TEXT_BYTES);
+                checkLimit("the size of all text fields in bytes", totalBytes, Limits.MAX_TEXT_BYTES);
+            }
+        }
         document.attributes().forEach((name, value) -> {
             checkString("an attribute name", name, Limits.MAX_ATTRIBUTE_NAME_BYTES);
             for (Object element : value instanceof List<?> elements ? elements : List.of(value)) {
@@ -23,7 +35,8 @@ final class DocumentCheck {
         });
     }
 
-    private static void checkString(String subject, String text, int maxBytes) {
+    /** Returns the size of {@code text} in bytes. */
+    private static int checkString(String subject, String text, int maxBytes) {
         int sizeBytes;
         try {
             sizeBytes = Utf8.encodedLength(text);
@@ -33,6 +46,7 @@ final class DocumentCheck {
                     exception);
         }
         checkLimit(subject + "'s size in bytes", sizeBytes, maxBytes);
+        return sizeBytes;
     }
 
     static void checkLimit(String description, int value, int limit) {

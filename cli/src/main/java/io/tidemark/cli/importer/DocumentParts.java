@@ -48,7 +48,7 @@ final class DocumentParts {
         if (markerName != null) {
             attributes.put(markerName, 1L);
         }
-        return new Document(document.id(), document.text(), attributes, document.version(), document.vector());
+        return document.withAttributes(attributes);
     }
 
     /** Returns all patches that follow the upsert. */

@@ -29,7 +29,7 @@ final class DocumentSize {
     private DocumentSize() {}
 
     static long countCharacters(Document document) {
-        long count = (long) document.id().length() + document.text().length();
+        long count = document.id().length() + countTextCharacters(document);
         for (Map.Entry<String, Object> attribute : document.attributes().entrySet()) {
             count += countCharacters(attribute);
         }
@@ -37,6 +37,15 @@ final class DocumentSize {
                 + (document.vector() == null
                         ? 0L
                         : (long) document.vector().getDimensionCount() * NUMBER_CHARACTER_COUNT);
+    }
+
+    private static long countTextCharacters(Document document) {
+        return document.texts() == null
+                ? document.text().length()
+                : document.texts().entrySet().stream()
+                        .mapToLong(field ->
+                                1L + field.getKey().length() + field.getValue().length())
+                        .sum();
     }
 
     static int countElements(Object value) {
@@ -64,7 +73,7 @@ final class DocumentSize {
             return List.of(document.attributes());
         }
         List<Map<String, Object>> parts = new ArrayList<>(List.of(new LinkedHashMap<>()));
-        long characterCount = document.text().length();
+        long characterCount = countTextCharacters(document);
         long elementCount = 0;
         for (Map.Entry<String, Object> attribute : document.attributes().entrySet()) {
             characterCount += countCharacters(attribute);

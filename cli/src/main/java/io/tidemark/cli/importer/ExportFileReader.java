@@ -60,16 +60,17 @@ final class ExportFileReader {
 
     private static Operation convertLine(ExportLine line, String fileName, long lineNumber) {
         boolean isDelete = Boolean.TRUE.equals(line.deleted());
-        if (line.id() == null || (line.text() == null && !isDelete)) {
+        if (line.id() == null || (line.text() == null && line.texts() == null && !isDelete)) {
             throw new ImportException(
-                    fileName + ":" + lineNumber, "the export is damaged: the row needs 'id' and 'text'");
+                    fileName + ":" + lineNumber, "the export is damaged: the row needs 'id' and 'text' or 'texts'");
         }
         Document document = new Document(
                 line.id(),
                 Objects.requireNonNullElse(line.text(), ""),
                 Objects.requireNonNullElse(line.attributes(), Map.of()),
                 line.version(),
-                line.vector());
+                line.vector(),
+                line.texts());
         try {
             DocumentCheck.checkDocument(document);
         } catch (IllegalArgumentException exception) {

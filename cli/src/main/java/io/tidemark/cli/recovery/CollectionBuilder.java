@@ -46,7 +46,10 @@ final class CollectionBuilder implements Closeable {
                 BATCH_ROW_COUNT,
                 CONCURRENT_BATCH_COUNT);
         target = new CollectionImport(
-                client, new CollectionImport.Options(hidden.getName(), settings, false, null), writer, errors::add);
+                client,
+                new CollectionImport.Options(hidden.getName(), settings, List.of(), false, null),
+                writer,
+                errors::add);
     }
 
     void addDocument(Document document) {

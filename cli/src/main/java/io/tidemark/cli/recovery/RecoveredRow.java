@@ -51,11 +51,6 @@ record RecoveredRow(String id, @Nullable Document document, State state, long ve
         }
         Map<String, Object> attributes = new LinkedHashMap<>(document.attributes());
         patch.attributes().forEach((name, value) -> attributes.compute(name, (_, _) -> value));
-        return new RecoveredRow(
-                id,
-                new Document(id, document.text(), attributes, null, document.vector()),
-                state,
-                version,
-                isVersionCurrent);
+        return new RecoveredRow(id, document.withAttributes(attributes), state, version, isVersionCurrent);
     }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.cli.recovery;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Collection;
@@ -21,7 +22,10 @@ final class StoredFormats {
 
     static CollectionSettings convertSettings(Collection collection, int clusterPartitionCount) {
         int dimensionCount = collection.getVectorDimensionCount();
+        Map<String, Integer> textFields = new LinkedHashMap<>();
+        collection.getTextFieldsList().forEach(field -> textFields.put(field.getName(), field.getWeight()));
         return CollectionSettings.DEFAULT
+                .withTextFields(textFields.isEmpty() ? null : textFields)
                 .withPartitions(Math.min(collection.getPartitionCount(), clusterPartitionCount))
                 .withAnalyzer(Analyzer.valueOf(collection.getAnalyzer().name()))
                 .withVersionUnit(VersionUnit.valueOf(collection.getVersionUnit().name()))
@@ -30,12 +34,21 @@ final class StoredFormats {
 
     static Document convertDocument(String id, ByteString text, ByteString attributes, ByteString vector)
             throws IOException {
+        boolean hasFields = TextFields.hasFields(text);
         return new Document(
                 id,
-                text.toStringUtf8(),
+                hasFields ? "" : text.toStringUtf8(),
                 convertAttributes(attributes),
                 null,
-                vector.isEmpty() ? null : DenseVector.of(ClientVectors.decodeVector(vector)));
+                vector.isEmpty() ? null : DenseVector.of(ClientVectors.decodeVector(vector)),
+                hasFields ? convertTexts(text) : null);
+    }
+
+    private static Map<String, String> convertTexts(ByteString storedText) {
+        Map<String, String> texts = new LinkedHashMap<>();
+        TextFields.listFields(storedText)
+                .forEach(field -> texts.put(field.getName(), field.getText().toStringUtf8()));
+        return texts;
     }
 
     private static Map<String, Object> convertAttributes(ByteString stored) throws IOException {

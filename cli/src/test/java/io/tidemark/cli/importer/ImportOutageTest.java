@@ -158,7 +158,7 @@ class ImportOutageTest {
             }
         });
         BatchWriter writer = collection.createWriter(1);
-        var options = new CollectionImport.Options("c", CollectionSettings.DEFAULT, false, null);
+        var options = new CollectionImport.Options("c", CollectionSettings.DEFAULT, List.of(), false, null);
         try (TidemarkClient client = createClient(broker);
                 CollectionImport target = new CollectionImport(client, options, writer, _ -> {})) {
             target.addOperation(createRow(0));

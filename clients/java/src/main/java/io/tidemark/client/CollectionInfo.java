@@ -1,6 +1,9 @@
 package io.tidemark.client;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,19 +21,31 @@ public record CollectionInfo(
         Analyzer analyzer,
         @Nullable Integer vectorDimensions,
         VersionUnit versionUnit,
+        @Nullable Map<String, Integer> textFields,
         long publishedTs,
         @Nullable String origin) {
     @JsonCreator
     public CollectionInfo {
         analyzer = Objects.requireNonNullElse(analyzer, Analyzer.STANDARD);
         versionUnit = Objects.requireNonNullElse(versionUnit, VersionUnit.MILLISECONDS);
+        textFields = textFields == null ? null : Collections.unmodifiableMap(new LinkedHashMap<>(textFields));
     }
 
     public CollectionInfo(int partitions, long documentCount, long snapshotTs) {
-        this(partitions, documentCount, snapshotTs, 0, Analyzer.STANDARD, null, VersionUnit.MILLISECONDS, 0, null);
+        this(
+                partitions,
+                documentCount,
+                snapshotTs,
+                0,
+                Analyzer.STANDARD,
+                null,
+                VersionUnit.MILLISECONDS,
+                null,
+                0,
+                null);
     }
 
     public CollectionSettings toSettings() {
-        return new CollectionSettings(partitions, analyzer, vectorDimensions, versionUnit);
+        return new CollectionSettings(partitions, analyzer, vectorDimensions, versionUnit, textFields);
     }
 }

@@ -2,6 +2,8 @@ package io.tidemark.client;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param documentVector the document's own vector, if {@code fields} names it
  * @param highlights empty unless requested
+ * @param texts the searched fields in a collection with {@code text_fields}, where {@code text} is empty
  */
 public record Hit(
         String id,
@@ -23,12 +26,14 @@ public record Hit(
         @Nullable LaneEntry vector,
         @Nullable Long version,
         @Nullable DenseVector documentVector,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Highlight> highlights) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Highlight> highlights,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> texts) {
     @JsonCreator
     public Hit {
         text = Objects.requireNonNullElse(text, "");
         attributes = Attributes.normalizeAttributes(attributes);
         highlights = Objects.requireNonNullElse(highlights, List.of());
+        texts = texts == null ? Map.of() : Collections.unmodifiableMap(new LinkedHashMap<>(texts));
     }
 
     public Hit(
@@ -39,7 +44,7 @@ public record Hit(
             Map<String, Object> attributes,
             @Nullable LaneEntry keyword,
             @Nullable LaneEntry vector) {
-        this(id, commitTs, score, text, attributes, keyword, vector, null, null, List.of());
+        this(id, commitTs, score, text, attributes, keyword, vector, null, null, List.of(), Map.of());
     }
 
     /**

@@ -35,12 +35,14 @@ public record SearchRequest(
         @Nullable LaneWeights weights,
         @Nullable List<String> fields,
         @Nullable HighlightOptions highlight,
-        @JsonInclude(NON_DEFAULT) boolean explain) {
+        @JsonInclude(NON_DEFAULT) boolean explain,
+        @Nullable List<String> searchFields) {
     public static final int DEFAULT_LIMIT = 10;
 
     public SearchRequest {
         facets = facets == null ? null : List.copyOf(facets);
         fields = fields == null ? null : List.copyOf(fields);
+        searchFields = searchFields == null ? null : List.copyOf(searchFields);
     }
 
     public SearchRequest(
@@ -79,7 +81,8 @@ public record SearchRequest(
                 null,
                 null,
                 null,
-                false);
+                false,
+                null);
     }
 
     /** Returns a hybrid search for the top ten hits. */
@@ -189,6 +192,11 @@ public record SearchRequest(
         return copyWith(copy -> copy.explain = explain);
     }
 
+    /** Searches and returns only these text fields; null selects all. */
+    public SearchRequest withSearchFields(@Nullable List<String> searchFields) {
+        return copyWith(copy -> copy.searchFields = searchFields);
+    }
+
     private SearchRequest copyWith(Consumer<MutableCopy> change) {
         MutableCopy copy = new MutableCopy();
         change.accept(copy);
@@ -216,7 +224,8 @@ public record SearchRequest(
                 copy.weights,
                 copy.fields,
                 copy.highlight,
-                copy.explain);
+                copy.explain,
+                copy.searchFields);
     }
 
     private final class MutableCopy {
@@ -277,5 +286,8 @@ public record SearchRequest(
         HighlightOptions highlight = highlight();
 
         boolean explain = explain();
+
+        @Nullable
+        List<String> searchFields = searchFields();
     }
 }

@@ -87,6 +87,17 @@ class OpenApiTest {
                 "a",
                 "{'partitions': 2, 'analyzer': 'english', 'version_unit': 'microseconds', 'vector_dimensions': 2}");
         callOperation("create_collection", "b", "");
+        callOperation("create_collection", "fields", "{'text_fields': {'subject': 3, 'body': 1}}");
+        long textsTs = callOperation(
+                        "write", "fields", "{'upserts': [{'id': '1', 'texts': {'subject': 'Kettle', 'body': null}}]}")
+                .get("commit_ts")
+                .asLong();
+        callOperation(
+                "search",
+                "fields",
+                "{'query': 'kettle', 'search_fields': ['subject'], 'fields': ['texts.subject'], 'highlight': true, 'min_ts': "
+                        + textsTs + "}");
+        callOperation("changes", "fields?after_ts=0", "");
         long commitTs = callOperation("write", "a", """
                 {'upserts': [{'id': '1', 'text': 'Red kettles', 'version': 3, 'vector': [1, 0.5],
                               'attributes': {'n': 1, 'tags': ['x'], 'open': true, 'none': null}},

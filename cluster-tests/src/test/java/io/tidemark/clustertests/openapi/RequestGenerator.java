@@ -49,7 +49,12 @@ record RequestGenerator(SpecifiedApi api, Random random) {
                 schema.path("required").valueStream().map(JsonNode::asString).toList();
         int sparseness = schema.path("properties").size() > 10 ? 5 : 2;
         schema.path("properties").forEachEntry((name, property) -> {
-            if (required.contains(name) || name.equals("query") || random.nextInt(sparseness) == 0) {
+            // An upsert is valid with only one of text and texts.
+            int propertySparseness = name.equals("texts") ? 20 : sparseness;
+            if (required.contains(name)
+                    || name.equals("query")
+                    || name.equals("text")
+                    || random.nextInt(propertySparseness) == 0) {
                 object.set(name, generateValue(property, depth + 1));
             }
         });

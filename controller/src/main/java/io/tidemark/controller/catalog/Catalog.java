@@ -24,6 +24,7 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,7 @@ public final class Catalog {
             if (existing.getPartitionCount() != partitionCount
                     || (!command.getIsAnalyzerOmitted() && existing.getAnalyzerValue() != command.getAnalyzerValue())
                     || (command.hasVersionUnit() && existing.getVersionUnit() != command.getVersionUnit())
+                    || !existing.getTextFieldsList().equals(command.getTextFieldsList())
                     || existing.getVectorDimensionCount() != command.getVectorDimensionCount()) {
                 throw new TidemarkException(
                         ErrorCode.COLLECTION_EXISTS,
@@ -105,6 +107,7 @@ public final class Catalog {
                 .setOrigin(command.getOrigin())
                 .setPredecessorDroppedTs(dropTsByName.getOrDefault(command.getName(), 0L))
                 .setAnalyzerValue(command.getAnalyzerValue())
+                .addAllTextFields(command.getTextFieldsList())
                 .setVersionUnitValue(command.getVersionUnitValue())
                 .setVectorDimensionCount(command.getVectorDimensionCount());
         forgottenDropTs.ifPresent(builder::setForgottenDropTs);
@@ -283,7 +286,16 @@ public final class Catalog {
         return "version_unit=" + collection.getVersionUnit().name().toLowerCase(Locale.ROOT) + ", partitions="
                 + collection.getPartitionCount() + ", analyzer="
                 + collection.getAnalyzer().name().toLowerCase(Locale.ROOT)
+                + ", " + formatTextFields(collection)
                 + (dimensionCount == 0 ? " and no vector_dimensions" : " and vector_dimensions=" + dimensionCount);
+    }
+
+    private static String formatTextFields(Collection collection) {
+        return collection.getTextFieldsCount() == 0
+                ? "no text_fields"
+                : collection.getTextFieldsList().stream()
+                        .map(field -> field.getName() + ": " + field.getWeight())
+                        .collect(Collectors.joining(", ", "text_fields={", "}"));
     }
 
     private void addCollection(Collection collection) {

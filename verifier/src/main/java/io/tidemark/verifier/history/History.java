@@ -11,6 +11,7 @@ import io.tidemark.client.SearchRequest;
 import io.tidemark.client.SearchResponse;
 import io.tidemark.client.WriteRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
  */
 public record History(
         Analyzer analyzer,
+        Map<String, Integer> textFieldWeights,
         Queue<Exchange<WriteRequest, Long>> writes,
         Queue<List<Exchange<SearchRequest, SearchResponse>>> searches,
         Queue<Exchange<GetRequest, GetResponse>> gets,
@@ -33,9 +35,10 @@ public record History(
         Queue<Change> changes) {
     public static final String MARKER_PREFIX = "marker-";
 
-    public History(Analyzer analyzer) {
+    public History(Analyzer analyzer, Map<String, Integer> textFieldWeights) {
         this(
                 analyzer,
+                textFieldWeights,
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),

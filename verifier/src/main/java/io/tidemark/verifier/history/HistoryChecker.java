@@ -41,7 +41,7 @@ public final class HistoryChecker {
     private final Acknowledgments acknowledgments;
 
     private HistoryChecker(History history) {
-        replayer = new SnapshotReplayer(history.analyzer());
+        replayer = new SnapshotReplayer(history.analyzer(), history.textFieldWeights());
         acknowledgments = new Acknowledgments(history.writes());
     }
 

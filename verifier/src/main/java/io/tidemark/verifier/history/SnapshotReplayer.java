@@ -7,6 +7,7 @@ import io.tidemark.verifier.reference.ReferenceCollection;
 import io.tidemark.verifier.reference.WriteResolver;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -19,12 +20,14 @@ final class SnapshotReplayer {
     private static final int WINDOW_CHANGE_COUNT = 5000;
 
     private final Analyzer analyzer;
+    private final Map<String, Integer> textFieldWeights;
     private final NavigableMap<Long, List<Consumer<ReferenceCollection>>> checksByTs = new TreeMap<>();
     private final NavigableMap<Long, List<Consumer<WriteResolver>>> stateChecksByTs = new TreeMap<>();
 
     private record Window(List<Change> changes, List<Consumer<ReferenceCollection>> checks) {}
 
-    SnapshotReplayer(Analyzer analyzer) {
+    SnapshotReplayer(Analyzer analyzer, Map<String, Integer> textFieldWeights) {
+        this.textFieldWeights = textFieldWeights;
         this.analyzer = analyzer;
     }
 
@@ -73,7 +76,7 @@ final class SnapshotReplayer {
     }
 
     private void checkWindow(Window window) {
-        ReferenceCollection reference = new ReferenceCollection(analyzer);
+        ReferenceCollection reference = new ReferenceCollection(analyzer, textFieldWeights);
         window.changes().forEach(change -> reference.applyWrite(change.commitTs(), change.request()));
         window.checks().parallelStream().forEach(check -> check.accept(reference));
     }

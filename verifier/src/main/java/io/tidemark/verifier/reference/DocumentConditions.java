@@ -55,10 +55,8 @@ final class DocumentConditions {
     boolean satisfiesPrefix(int index) {
         return hasAnyToken(index, prefixTokenIds)
                 || (hasAnyToken(index, possibleStemIds)
-                        && ReferenceTokenizer.analyzeText(
-                                        query.analyzer(),
-                                        snapshot.getLiveVersion(index).text())
-                                .stream()
+                        && snapshot.getLiveVersion(index).listTexts().stream()
+                                .flatMap(text -> ReferenceTokenizer.analyzeText(query.analyzer(), text).stream())
                                 .anyMatch(query::matchesPrefix));
     }
 
@@ -82,9 +80,15 @@ final class DocumentConditions {
         return true;
     }
 
-    /** The stored token ids decide a phrase of several spaced words, which is faster than analyzing the text again. */
+    /** The stored token ids decide a phrase of several spaced words in plain text, which is faster than analyzing the text again. */
     private boolean containsPhrase(int index, ReferencePhrase phrase, int[] unitIds) {
-        String text = snapshot.getLiveVersion(index).text();
+        DocumentVersion version = snapshot.getLiveVersion(index);
+        if (version.texts() != null) {
+            return (phrase.hasUnspacedRun()
+                            || Arrays.stream(unitIds).allMatch(id -> containsTokens(index, new int[] {id})))
+                    && version.listTexts().stream().anyMatch(field -> phrase.matchesText(query.analyzer(), field));
+        }
+        String text = version.text();
         return phrase.hasUnspacedRun()
                 ? !ReferenceFolding.isAscii(text) && phrase.matchesText(query.analyzer(), text)
                 : containsTokens(index, unitIds) && (unitIds.length > 1 || phrase.matchesText(query.analyzer(), text));

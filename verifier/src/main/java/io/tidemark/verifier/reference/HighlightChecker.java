@@ -3,11 +3,16 @@ package io.tidemark.verifier.reference;
 import io.tidemark.client.Analyzer;
 import io.tidemark.client.Highlight;
 import io.tidemark.client.HighlightOptions;
+import io.tidemark.client.StoredDocument;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks snippets. The server may choose any windows, but each must be a slice of the text that marks only query
@@ -16,7 +21,30 @@ import java.util.regex.Pattern;
 record HighlightChecker(ReferenceQuery query, Analyzer analyzer, HighlightOptions options) {
     private static final Pattern ASCII_TOKEN = Pattern.compile("[A-Za-z0-9]+");
 
-    /** Returns the first defect in {@code snippets} of the document {@code text}. */
+    /** Returns the first defect in the {@code snippets} of a hit. Each searched field has its own, in the document's order. */
+    Optional<String> findDefect(
+            StoredDocument document, @Nullable List<String> searchFields, List<Highlight> snippets) {
+        Map<String, String> texts = document.texts() == null
+                ? Map.of("", document.text())
+                : ReferenceFields.selectTexts(
+                        document.texts(), name -> searchFields == null || searchFields.contains(name));
+        List<Highlight> checkedSnippets = new ArrayList<>();
+        for (Map.Entry<String, String> field : texts.entrySet()) {
+            List<Highlight> fieldSnippets = snippets.stream()
+                    .filter(snippet -> field.getKey().equals(Objects.requireNonNullElse(snippet.field(), "")))
+                    .toList();
+            Optional<String> defect = findDefect(field.getValue(), fieldSnippets);
+            if (defect.isPresent()) {
+                return defect;
+            }
+            checkedSnippets.addAll(fieldSnippets);
+        }
+        return checkedSnippets.equals(snippets)
+                ? Optional.empty()
+                : Optional.of("has a snippet of a field that was not searched, or out of order: " + snippets);
+    }
+
+    /** Returns the first defect in the {@code snippets} of one {@code text}. */
     Optional<String> findDefect(String text, List<Highlight> snippets) {
         if (snippets.size() > options.snippetCount() || snippets.isEmpty() == hasQueryToken(text)) {
             return Optional.of("has " + snippets.size() + " snippets");

@@ -5,9 +5,13 @@ import io.tidemark.client.Document;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.WriteRequest;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -41,6 +45,10 @@ public final class ReferenceCollection {
     private final Map<String, Operation> histories = new HashMap<>();
     private VersionTable table = new VersionTable();
     private final Analyzer analyzer;
+    private final Map<String, Integer> textFieldWeights;
+
+    /** For each set of search fields, the leading rows of {@link #table} with only those fields. */
+    private final Map<Set<String>, VersionTable> projectedTables = new HashMap<>();
     /** Set in an excerpt of a {@link StreamedReference}. */
     private final @Nullable QueryStatistics externalStatistics;
 
@@ -49,10 +57,16 @@ public final class ReferenceCollection {
     }
 
     public ReferenceCollection(Analyzer analyzer) {
-        this(analyzer, null);
+        this(analyzer, Map.of());
     }
 
-    ReferenceCollection(Analyzer analyzer, @Nullable QueryStatistics externalStatistics) {
+    public ReferenceCollection(Analyzer analyzer, Map<String, Integer> textFieldWeights) {
+        this(analyzer, textFieldWeights, null);
+    }
+
+    ReferenceCollection(
+            Analyzer analyzer, Map<String, Integer> textFieldWeights, @Nullable QueryStatistics externalStatistics) {
+        this.textFieldWeights = Map.copyOf(textFieldWeights);
         this.externalStatistics = externalStatistics;
         this.analyzer = analyzer;
     }
@@ -72,6 +86,7 @@ public final class ReferenceCollection {
         VersionTable retained = new VersionTable();
         int[] newRows = table.copyRows(horizonTs, retained);
         table = retained;
+        projectedTables.clear();
         for (Operation newest : histories.values()) {
             for (Operation operation = newest; operation != null; operation = operation.previous) {
                 operation.row = operation.row == NO_ROW ? NO_ROW : newRows[operation.row];
@@ -104,7 +119,9 @@ public final class ReferenceCollection {
         return new ReferenceSearch(
                 request,
                 ReferenceQuery.parseQuery(request, analyzer),
-                takeSnapshot(snapshotTs),
+                request.searchFields() == null
+                        ? takeSnapshot(snapshotTs)
+                        : takeProjectedSnapshot(Set.copyOf(request.searchFields()), snapshotTs),
                 tokenIds,
                 externalStatistics);
     }
@@ -113,19 +130,49 @@ public final class ReferenceCollection {
         return table.takeSnapshot(snapshotTs);
     }
 
-    private void applyUpsert(long commitTs, Document document) {
-        List<ReferenceToken> tokens = ReferenceTokenizer.analyzeText(analyzer, document.text());
-        int positionCount = ReferenceToken.listPositionalTerms(tokens).size();
-        int[] ids = tokens.stream()
+    private synchronized VersionTable.Snapshot takeProjectedSnapshot(Set<String> searchFields, long snapshotTs) {
+        VersionTable projected = projectedTables.computeIfAbsent(searchFields, _ -> new VersionTable());
+        // No document has a built-in embedding in such a search.
+        byte[] zeroVector = ReferenceEmbedding.embedTokens(List.of());
+        for (int row = projected.getRowCount(); row < table.getRowCount(); row++) {
+            DocumentVersion version = table.getVersion(row).retainTexts(searchFields);
+            projected.appendVersion(
+                    version, encodeTokens(listWeightedTokens(Objects.requireNonNull(version.texts()))), 0, zeroVector);
+        }
+        return projected.selectRows(table.takeSnapshot(snapshotTs).liveRows());
+    }
+
+    /** Repeats each field's tokens as often as its weight says. */
+    private List<ReferenceToken> listWeightedTokens(Map<String, String> texts) {
+        List<ReferenceToken> tokens = new ArrayList<>();
+        texts.forEach((name, text) -> Collections.nCopies(
+                        Objects.requireNonNull(textFieldWeights.get(name), () -> "Unknown text field " + name),
+                        ReferenceTokenizer.analyzeText(analyzer, text))
+                .forEach(tokens::addAll));
+        return tokens;
+    }
+
+    private int[] encodeTokens(List<ReferenceToken> tokens) {
+        return tokens.stream()
                 .mapToInt(token -> tokenIds.computeIfAbsent(token.term(), _ -> tokenCount.getAndIncrement()))
                 .toArray();
-        byte[] vector = ReferenceEmbedding.embedTokens(ReferenceTokenizer.tokenizeText(document.text()));
+    }
+
+    private void applyUpsert(long commitTs, Document document) {
+        Map<String, String> texts = document.texts();
+        List<ReferenceToken> tokens =
+                texts == null ? ReferenceTokenizer.analyzeText(analyzer, document.text()) : listWeightedTokens(texts);
+        int positionCount =
+                texts == null ? ReferenceToken.listPositionalTerms(tokens).size() : 0;
+        int[] ids = encodeTokens(tokens);
+        byte[] vector = ReferenceEmbedding.embedTokens(
+                ReferenceTokenizer.tokenizeText(texts == null ? document.text() : String.join("\n", texts.values())));
         // Equal values share one object, which saves memory and keeps filter scans in the cache.
         Map<String, Object> attributes = document.attributes().entrySet().stream()
                 .collect(Collectors.toUnmodifiableMap(
                         Map.Entry::getKey, entry -> attributeValues.computeIfAbsent(entry.getValue(), value -> value)));
         DocumentVersion version = new DocumentVersion(
-                document.id(), commitTs, document.text(), attributes, document.version(), document.vector());
+                document.id(), commitTs, document.text(), attributes, document.version(), document.vector(), texts);
         synchronized (this) {
             insertOperation(document.id(), commitTs, table.appendVersion(version, ids, positionCount, vector));
         }

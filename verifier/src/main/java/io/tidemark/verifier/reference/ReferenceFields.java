@@ -4,6 +4,7 @@ import io.tidemark.client.StoredDocument;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The effect of a request's {@code fields}. */
@@ -19,12 +20,23 @@ public final class ReferenceFields {
         }
         Map<String, Object> attributes = new LinkedHashMap<>(document.attributes());
         attributes.keySet().removeIf(name -> !fields.contains("attributes") && !fields.contains("attributes." + name));
+        boolean hasAllText = fields.contains("text") || fields.contains("texts");
+        Map<String, String> namedTexts = fields.stream().anyMatch(field -> field.startsWith("texts."))
+                ? selectTexts(document.texts(), name -> fields.contains("texts." + name))
+                : null;
         return new StoredDocument(
                 document.id(),
                 document.commitTs(),
-                fields.contains("text") ? document.text() : "",
+                hasAllText ? document.text() : "",
                 attributes,
                 document.version(),
-                fields.contains("vector") ? document.vector() : null);
+                fields.contains("vector") ? document.vector() : null,
+                hasAllText ? document.texts() : namedTexts);
+    }
+
+    static Map<String, String> selectTexts(@Nullable Map<String, String> texts, Predicate<String> isSelected) {
+        Map<String, String> selected = new LinkedHashMap<>(texts == null ? Map.of() : texts);
+        selected.keySet().removeIf(isSelected.negate());
+        return selected;
     }
 }

@@ -205,7 +205,8 @@ public final class ReferenceSearch {
                 vector,
                 document.version(),
                 document.vector(),
-                List.of());
+                List.of(),
+                Objects.requireNonNullElse(document.texts(), Map.of()));
     }
 
     private float computeScore(Hit.@Nullable LaneEntry keyword, Hit.@Nullable LaneEntry vector) {

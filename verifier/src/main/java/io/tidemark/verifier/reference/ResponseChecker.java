@@ -159,7 +159,7 @@ public final class ResponseChecker {
         StoredDocument document = collection.getDocument(hit.id(), snapshotTs);
         if (document != null) {
             new HighlightChecker(expected.getQuery(), collection.getAnalyzer(), request.highlight())
-                    .findDefect(document.text(), hit.highlights())
+                    .findDefect(document, request.searchFields(), hit.highlights())
                     .ifPresent(defect -> addViolation("hit " + hit.id() + " " + defect));
         }
     }
@@ -175,7 +175,8 @@ public final class ResponseChecker {
                 hit.vector(),
                 hit.version(),
                 hit.documentVector(),
-                List.of());
+                List.of(),
+                hit.texts());
     }
 
     private void checkExactHits() {
@@ -277,7 +278,7 @@ public final class ResponseChecker {
     private static String describeHit(@Nullable Hit hit) {
         return hit == null
                 ? "absent"
-                : "{id %s, commit_ts %d, score %s, keyword %s, vector %s, text length %d, attributes %s, version %s}"
+                : "{id %s, commit_ts %d, score %s, keyword %s, vector %s, text length %d, texts %s, attributes %s, version %s}"
                         .formatted(
                                 hit.id(),
                                 hit.commitTs(),
@@ -285,6 +286,7 @@ public final class ResponseChecker {
                                 hit.keyword(),
                                 hit.vector(),
                                 hit.text().length(),
+                                hit.texts().keySet(),
                                 hit.attributes(),
                                 hit.version());
     }

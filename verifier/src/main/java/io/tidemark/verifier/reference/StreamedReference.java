@@ -220,7 +220,7 @@ public final class StreamedReference {
     private ReferenceCollection buildExcerpt(int answer, QueryStatistics statistics) {
         Map<String, Long> claimedTimestamps = new HashMap<>();
         streamHits(answer).forEach(hit -> claimedTimestamps.put(hit.id(), hit.commitTs()));
-        ReferenceCollection excerpt = new ReferenceCollection(Analyzer.STANDARD, statistics);
+        ReferenceCollection excerpt = new ReferenceCollection(Analyzer.STANDARD, Map.of(), statistics);
         List<Version> versions =
                 new ArrayList<>(Stream.ofNullable(arbitraryVersions[answer]).toList());
         keywordBest.get(answer).worstFirst.forEach(scored -> versions.add(scored.version()));

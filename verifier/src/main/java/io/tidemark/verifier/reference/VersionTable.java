@@ -98,6 +98,10 @@ final class VersionTable {
         return targetRows;
     }
 
+    int getRowCount() {
+        return rowCount;
+    }
+
     DocumentVersion getVersion(int row) {
         return versions[row];
     }
@@ -110,6 +114,10 @@ final class VersionTable {
         int[] liveRows = IntStream.range(0, rowCount)
                 .filter(row -> commitTimestamps[row] <= snapshotTs && snapshotTs < endTimestamps[row])
                 .toArray();
+        return selectRows(liveRows);
+    }
+
+    Snapshot selectRows(int[] liveRows) {
         return new Snapshot(liveRows, versions, tokenOffsets, tokenIds, positionCounts, vectors, squaredNorms);
     }
 }

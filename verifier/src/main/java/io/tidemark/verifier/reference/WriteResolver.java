@@ -34,8 +34,7 @@ public final class WriteResolver {
                 Map<String, Object> attributes = new LinkedHashMap<>(target.attributes());
                 patch.attributes().forEach((name, value) -> attributes.compute(name, (_, _) -> value));
                 if (AttributeLimits.isWithinLimits(attributes)) {
-                    upserts.add(
-                            new Document(target.id(), target.text(), attributes, target.version(), target.vector()));
+                    upserts.add(target.toDocument().withAttributes(attributes));
                 } else {
                     oversizedPatchTimestamps.add(commitTs);
                 }
@@ -57,7 +56,8 @@ public final class WriteResolver {
                             upsert.text(),
                             upsert.attributes(),
                             upsert.version(),
-                            upsert.vector()));
+                            upsert.vector(),
+                            upsert.texts()));
         }
         return new WriteRequest(upserts, deletes);
     }

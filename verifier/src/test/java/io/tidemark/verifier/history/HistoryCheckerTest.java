@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 class HistoryCheckerTest {
     private static final long SECOND = 1_000_000_000;
 
-    private final History history = new History(Analyzer.STANDARD);
+    private final History history = new History(Analyzer.STANDARD, Map.of());
 
     private static WriteRequest createWrite(long number) {
         return new WriteRequest(List.of(new Document("t", "v" + number)), List.of(History.MARKER_PREFIX + number));

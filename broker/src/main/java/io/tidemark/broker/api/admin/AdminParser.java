@@ -3,10 +3,14 @@ package io.tidemark.broker.api.admin;
 import io.tidemark.api.Limits;
 import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.CreateCollection;
+import io.tidemark.api.proto.TextField;
 import io.tidemark.api.proto.VersionUnit;
 import io.tidemark.broker.catalog.PinService;
 import io.tidemark.broker.json.JsonInput;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -49,10 +53,12 @@ public final class AdminParser {
                     settings.setVersionUnit(readVersionUnit(input));
                 }
             }
+            case "text_fields" -> settings.addAllTextFields(input.isNull() ? List.of() : readTextFields(input));
             case "vector_dimensions" ->
                 settings.setVectorDimensionCount(input.readOptionalInteger(1, Limits.MAX_VECTOR_DIMENSION_COUNT, 0));
             default ->
-                throw input.refuseField(otherFieldNames + "partitions, analyzer, version_unit or vector_dimensions");
+                throw input.refuseField(
+                        otherFieldNames + "partitions, analyzer, text_fields, version_unit or vector_dimensions");
         }
     }
 
@@ -117,6 +123,28 @@ public final class AdminParser {
             throw JsonInput.createFailure("A renewal cannot change 'hold_changes'; omit it, or create another pin");
         }
         return request.ttlMs();
+    }
+
+    /** Sorts the fields by name, because the order of an object's members has no meaning. */
+    private static List<TextField> readTextFields(JsonInput input) {
+        input.requireObject();
+        List<TextField> fields = new ArrayList<>();
+        for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+            if (fields.size() == Limits.MAX_TEXT_FIELD_COUNT) {
+                throw input.refuseValue(
+                        "exceeds the limit of " + Limits.MAX_TEXT_FIELD_COUNT + " text fields; join some");
+            }
+            if (name.isEmpty() || input.measureUtf8(name) > Limits.MAX_TEXT_FIELD_NAME_BYTES) {
+                throw input.refuseValue("needs a name of 1 to " + Limits.MAX_TEXT_FIELD_NAME_BYTES + " bytes");
+            }
+            int weight = (int) input.readInteger(1, Limits.MAX_TEXT_FIELD_WEIGHT);
+            fields.add(TextField.newBuilder().setName(name).setWeight(weight).build());
+        }
+        if (fields.isEmpty()) {
+            throw input.refuseValue("must name a field; omit it for one 'text' in each document");
+        }
+        fields.sort(Comparator.comparing(TextField::getName));
+        return fields;
     }
 
     private static AnalyzerKind readAnalyzer(JsonInput input) {

@@ -1,5 +1,6 @@
 package io.tidemark.broker.api.search;
 
+import io.tidemark.api.Limits;
 import io.tidemark.api.proto.Sort;
 import io.tidemark.api.proto.TextConditions.Match;
 import io.tidemark.broker.json.JsonInput;
@@ -8,12 +9,14 @@ import io.tidemark.broker.search.FieldSelection;
 import io.tidemark.broker.search.LaneWeights;
 import io.tidemark.broker.search.SearchMode;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
 /** Reads the values of search options that are more than a number or a flag. */
 final class SearchOptionParser {
+    private static final String TEXT_PREFIX = "texts.";
     private static final String ATTRIBUTE_PREFIX = "attributes.";
     private static final int MAX_FIELD_COUNT = 1_000;
     private static final int MAX_WEIGHT = 1_000;
@@ -78,13 +81,28 @@ final class SearchOptionParser {
     static FieldSelection readFields(JsonInput input) {
         List<String> names = input.readDistinctElements(MAX_FIELD_COUNT, SearchOptionParser::readFieldName);
         return new FieldSelection(
-                names.contains("text"),
+                names.contains("text") || names.contains("texts"),
+                selectSuffixes(names, TEXT_PREFIX),
                 names.contains("attributes"),
-                names.stream()
-                        .filter(name -> name.startsWith(ATTRIBUTE_PREFIX))
-                        .map(name -> name.substring(ATTRIBUTE_PREFIX.length()))
-                        .collect(Collectors.toSet()),
+                selectSuffixes(names, ATTRIBUTE_PREFIX),
                 names.contains("vector"));
+    }
+
+    private static Set<String> selectSuffixes(List<String> names, String prefix) {
+        return names.stream()
+                .filter(name -> name.startsWith(prefix))
+                .map(name -> name.substring(prefix.length()))
+                .collect(Collectors.toSet());
+    }
+
+    /** Sorts the names, so that a cursor does not depend on their order. */
+    static List<String> readSearchFields(JsonInput input) {
+        List<String> names = input.readDistinctElements(
+                Limits.MAX_TEXT_FIELD_COUNT, element -> element.readString(Limits.MAX_TEXT_FIELD_NAME_BYTES));
+        if (names.isEmpty()) {
+            throw input.refuseValue("must name a text field; omit it to search all of them");
+        }
+        return names.stream().sorted().toList();
     }
 
     /** Returns null for false and null. */
@@ -119,8 +137,9 @@ final class SearchOptionParser {
     private static String readFieldName(JsonInput input) {
         String name = input.readShortString();
         if (!name.startsWith(ATTRIBUTE_PREFIX)
-                && !List.of("text", "attributes", "vector").contains(name)) {
-            throw input.refuseType("text, attributes, attributes.NAME or vector");
+                && !name.startsWith(TEXT_PREFIX)
+                && !List.of("text", "texts", "attributes", "vector").contains(name)) {
+            throw input.refuseType("text, attributes, attributes.NAME, texts, texts.NAME or vector");
         }
         return name;
     }

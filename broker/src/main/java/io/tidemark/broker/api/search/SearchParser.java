@@ -2,6 +2,7 @@ package io.tidemark.broker.api.search;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Limits;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Sort;
 import io.tidemark.api.proto.TextConditions.Match;
@@ -23,9 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the fields of one search, and checks that they can be combined. */
 final class SearchParser {
-    private static final String FIELD_NAMES = "query, vector, mode, filter, match, phrases, exclusions, prefix, sort,"
-            + " weights, limit, rank_window, exact, count, facets, facet_limit, fields, highlight, explain, cursor,"
-            + " cursor_ttl_ms";
+    private static final String FIELD_NAMES =
+            "query, search_fields, vector, mode, filter, match, phrases, exclusions, prefix, sort,"
+                    + " weights, limit, rank_window, exact, count, facets, facet_limit, fields, highlight, explain, cursor,"
+                    + " cursor_ttl_ms";
     private static final int DEFAULT_LIMIT = 10;
     private static final int DEFAULT_RANK_WINDOW = 100;
     private static final int DEFAULT_FACET_LIMIT = 10;
@@ -39,6 +41,7 @@ final class SearchParser {
     private final JsonInput input;
     private final SnapshotFields snapshot;
     private @Nullable ByteString query;
+    private List<String> searchFields = List.of();
     private ByteString vector = ByteString.EMPTY;
     private @Nullable SearchMode requestedMode;
     private @Nullable Filter filter;
@@ -78,6 +81,8 @@ final class SearchParser {
         return new SearchRequest(
                 ParsedQuery.deferParsing(query == null ? ByteString.EMPTY : query, syntax),
                 syntax,
+                searchFields,
+                TextFields.ALL_FIELDS,
                 vector,
                 mode,
                 filter,
@@ -98,6 +103,7 @@ final class SearchParser {
         boolean isNull = input.isNull();
         switch (name) {
             case "query" -> query = isNull ? null : input.readUtf8(Limits.MAX_QUERY_BYTES);
+            case "search_fields" -> searchFields = isNull ? searchFields : SearchOptionParser.readSearchFields(input);
             case "vector" -> vector = input.readOptionalVector();
             case "mode" -> requestedMode = isNull ? null : SearchOptionParser.readMode(input);
             case "filter" -> filter = isNull ? null : FilterParser.parseFilter(input);

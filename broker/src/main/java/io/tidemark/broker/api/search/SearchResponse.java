@@ -97,6 +97,9 @@ public record SearchResponse(SearchPage page) implements JsonBody {
     }
 
     private static void writeSnippet(JsonGenerator json, Snippet snippet) {
+        if (!snippet.field().isEmpty()) {
+            json.writeStringProperty("field", snippet.field());
+        }
         json.writeStringProperty("text", snippet.text());
         json.writeNumberProperty("start", snippet.start());
         json.writeNumberProperty("end", snippet.end());

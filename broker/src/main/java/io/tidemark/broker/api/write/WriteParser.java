@@ -2,10 +2,12 @@ package io.tidemark.broker.api.write;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Limits;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.StringList;
+import io.tidemark.api.proto.Texts;
 import io.tidemark.api.proto.Value;
 import io.tidemark.broker.json.FilterParser;
 import io.tidemark.broker.json.JsonInput;
@@ -90,21 +92,54 @@ public final class WriteParser {
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
             switch (name) {
                 case "id" -> operation.setId(readDistinctId());
-                case "text" -> {
-                    operation.setText(input.readUtf8(Limits.MAX_TEXT_BYTES));
+                case "text", "texts" -> {
+                    if (input.isNull()) {
+                        continue;
+                    }
+                    if (hasText) {
+                        throw input.refuseValue("cannot be combined with '" + (name.equals("text") ? "texts" : "text")
+                                + "'; send 'texts' if the collection has text_fields, and otherwise 'text'");
+                    }
+                    operation.setText(name.equals("text") ? input.readUtf8(Limits.MAX_TEXT_BYTES) : readTexts());
                     hasText = true;
                 }
                 case "attributes" -> operation.setAttributes(input.isNull() ? ByteString.EMPTY : readAttributes(false));
                 case "version" -> readVersion(operation);
                 case "vector" -> operation.setVector(readVector());
-                default -> throw input.refuseField("id, text, attributes, version or vector");
+                default -> throw input.refuseField("id, text, texts, attributes, version or vector");
             }
         }
         requireId(operation);
         if (!hasText) {
-            throw input.refuseValue("lacks 'text'; an upsert replaces the whole document, so pass \"\" for no text");
+            throw input.refuseValue("lacks 'text'; an upsert replaces the whole document, so pass \"\" for no text,"
+                    + " or 'texts' if the collection has text_fields");
         }
         return operation;
+    }
+
+    /** Returns stored text whose fields have no numbers or weights yet. A null is an absent field. */
+    private ByteString readTexts() {
+        input.requireObject();
+        List<Texts.Entry> fields = new ArrayList<>();
+        int totalBytes = 0;
+        int fieldCount = 0;
+        for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+            if (++fieldCount > Limits.MAX_TEXT_FIELD_COUNT) {
+                throw input.refuseValue(
+                        "exceeds the limit of " + Limits.MAX_TEXT_FIELD_COUNT + " text fields; remove some");
+            }
+            if (input.isNull()) {
+                continue;
+            }
+            ByteString text = input.readUtf8(Limits.MAX_TEXT_BYTES);
+            totalBytes += text.size();
+            if (totalBytes > Limits.MAX_TEXT_BYTES) {
+                throw input.refuseValue("brings the document's texts to " + totalBytes + " bytes, but the limit is "
+                        + Limits.MAX_TEXT_BYTES + "; shorten them");
+            }
+            fields.add(Texts.Entry.newBuilder().setName(name).setText(text).build());
+        }
+        return TextFields.encodeFields(fields);
     }
 
     private Operation.Builder readDelete() {

@@ -9,8 +9,6 @@ and D numbers are disagreements between documents.
 |---|---|---|
 | `store_copy_outlasts_erasure_delay`, under a tight `max_erasure_delay`; it conflicts with P9 | `CheckpointWriterTest` | [entry](slow-store-copy.md) |
 | `import_older_delete_wins`, the rest: rows that an earlier release imported; no fix is possible | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
-| A return to a backup with a slow wall clock, if no node has evidence; no fix is possible | `ClockFailoverTest` | [entry](restore-with-slow-clock.md) |
-| K10, the rest: foreign log disks of 0.3.0 that match by coincidence; no fix is possible | `ShardProvenanceTest` | [entry](k10-foreign-log-disks-confirm-each-other.md) |
 | K13, the rest: bytes that change back within one search without a write to the file | `OpenFileDamageTest` | [entry](k13-open-file-damage.md) |
 | K8, below half of the minimum free space | `LocalObjectStoreTest` | [entry](k8-linked-cache-copy.md) |
 | K35: a lost segment delays erasure | `DamageRecordsTest` | [entry](k35-lost-segment-delays-erasure.md) |
@@ -176,7 +174,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [console_reload_changes_collection](console-reload-changes-collection.md) | `states.test.js` |
 | [console_slider_skipped_timestamps](console-slider-skipped-timestamps.md) | `states.test.js` |
 | [controller_memory_limit_reported_healthy](controller-memory-limit-reported-healthy.md) | `ControllerMemoryTest`, `ClusterHealthTest` |
-| [cursor_and_feed_cross_restore](cursor-and-feed-cross-restore.md) | `ReturnToBackupTest` |
+| [cursor_and_feed_cross_restore](cursor-and-feed-cross-restore.md) | `DiskRestoreTest` |
 | [export_of_largest_attribute](export-of-largest-attribute.md) | `InterruptedImportTest`, `VersionedImportTest` |
 | [facet_responses_exhaust_broker](facet-responses-exhaust-broker.md) | `StalledClientTest` |
 | [failed_vote_stops_candidate](failed-vote-stops-candidate.md) | `FullDiskRecoveryTest` |
@@ -190,7 +188,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [history_repair_revives_deleted_documents](history-repair-revives-deleted-documents.md) | `SegmentLossTest` |
 | [hung_indexer_disk_keeps_partitions](hung-indexer-disk-keeps-partitions.md) | `FlushMonitorTest` |
 | [hung_member_blocks_replacement](hung-member-blocks-replacement.md) | `GroupCoordinatorTest` |
-| [idle_compaction_passes_restore_check](idle-compaction-passes-restore-check.md) | `AbandonedShardsTest` |
+| [idle_compaction_passes_restore_check](idle-compaction-passes-restore-check.md) | `ShardComparisonTest`, `DiskRestoreTest` |
 | [idle_cut_off_indexer_holds_log](idle-cut-off-indexer-holds-log.md) | `StoreInventoryTest` |
 | [idle_priority_process_starves_flushes](pacing-delays-steady-flushes.md) | `DeferrableWorkShareTest` |
 | [import_checkpoint_crosses_restore](import-checkpoint-crosses-restore.md) | `ImportOutageTest` |
@@ -233,8 +231,8 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [lost_segment_refuses_later_collections](lost-segment-refuses-later-collections.md) | `LostSegmentTest` |
 | [many_shards_delay_log_failover](many-shards-delay-log-failover.md) | `MemberHealthTest` |
 | [new_reader_accepts_stale_copy](new-reader-accepts-stale-copy.md) | `StoreOwnershipTest` |
-| [newer_log_disk_lacks_retained_changes](newer-log-disk-lacks-retained-changes.md) | `AbandonedShardsTest` |
-| [newer_log_disk_truncates_restore](newer-log-disk-lacks-retained-changes.md) | `AbandonedShardsTest` |
+| [newer_log_disk_lacks_retained_changes](newer-log-disk-lacks-retained-changes.md) | `ShardComparisonTest`, `DiskRestoreTest` |
+| [newer_log_disk_truncates_restore](newer-log-disk-lacks-retained-changes.md) | `ShardComparisonTest`, `DiskRestoreTest` |
 | [normalization_outlasts_deadline](large-tickets-fail-highlight.md) | `HighlighterTest` |
 | [old_location_takes_store_back](old-location-takes-store-back.md) | `StoreOwnershipTest` |
 | [phrase_cursor_across_upgrade](phrase-cursor-across-upgrade.md) | `CursorCodecTest` |
@@ -266,7 +264,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [second_acceptance_ignores_choice](second-acceptance-ignores-choice.md) | `DamageRecordsTest` |
 | [second_loss_ends_other_collections_pins](second-loss-ends-other-collections-pins.md) | `SegmentLossTest` |
 | [selected_attributes_block_broker](selected-attributes-block-broker.md) | `FieldSelectionAllocationTest` |
-| [shard_added_again_after_restore](shard-added-again-after-restore.md) | `AbandonedShardsTest` |
+| [shard_added_again_after_restore](shard-added-again-after-restore.md) | `ShardComparisonTest`, `DiskRestoreTest` |
 | [shard_reports_grow_without_cuts](shard-reports-grow-without-cuts.md) | `ShardStateTest` |
 | [slow_broker_link_repeats_write](slow-broker-link-repeats-write.md) | `SlowLinkTest` |
 | [slow_clock_restore_not_confirmed](slow-clock-restore-not-confirmed.md) | `RollbackGuardTest` |

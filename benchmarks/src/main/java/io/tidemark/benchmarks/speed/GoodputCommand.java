@@ -288,10 +288,12 @@ public final class GoodputCommand implements Callable<Integer> {
 
     private Measurement searchGoodput(TrialSeries trials, Map<String, Object> figures) {
         RateSearch.Result result = RateSearch.findGoodput(getRate(), trials);
-        figures.put("goodput", trials.countWrongAnswers() > 0 ? 0 : Math.round(result.goodput()));
+        Measurement measurement = trials.checkAnswers(result.goodput());
+        boolean hasPassed = measurement.listFailedGates().isEmpty() && trials.countWrongAnswers() == 0;
+        figures.put("goodput", hasPassed ? Math.round(result.goodput()) : 0);
         figures.put("failed_rate", Math.round(result.failedRate()));
         figures.put("short_trial_rate", Math.round(result.shortTrialRate()));
-        return trials.checkAnswers(result.goodput());
+        return measurement;
     }
 
     private long getElapsedSeconds() {

@@ -26,7 +26,7 @@ A wrong estimate costs time and never changes an answer. The vector lane has no 
 
 ## Second rounds
 
-`bin/tidemark bench rounds --seed 5 --queries 12800` ([method](../docs/benchmarking.md#second-rounds)). Seeds 1 to 4 were used for tuning, and
+`bin/tidemark bench rounds --seed 5 --queries 12800` (the command and its description in `docs/benchmarking.md` are in commit `bb979db0`). Seeds 1 to 4 were used for tuning, and
 seed 5 only for the three tables of this and the next section. Pairs are for one and for two partitions a reader; a chained placement gives two.
 200 partitions of 250,000 documents would have needed 34 GB of disk, which we did not have. All three keyword strategies returned the same hits for every query.
 

@@ -10,14 +10,20 @@ import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.PartitionManifest;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** A fixed placement and one collection. Cuts follow the machine's clock, so all processes agree without a message. */
-record SimulatedView(int partitionCount, List<Assignment> assignments) implements ClusterView {
+public record SimulatedView(int partitionCount, List<Assignment> assignments, Map<Integer, PartitionManifest> manifests)
+        implements ClusterView {
     /** The controller's interval under sustained writes. */
-    static final long CUT_INTERVAL_MICROS = 40_000;
+    public static final long CUT_INTERVAL_MICROS = 40_000;
 
-    static long readLatestTs() {
+    SimulatedView(int partitionCount, List<Assignment> assignments) {
+        this(partitionCount, assignments, Map.of());
+    }
+
+    public static long readLatestTs() {
         return TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) / CUT_INTERVAL_MICROS * CUT_INTERVAL_MICROS;
     }
 
@@ -88,7 +94,7 @@ record SimulatedView(int partitionCount, List<Assignment> assignments) implement
 
     @Override
     public PartitionManifest getManifest(int partition) {
-        return PartitionManifest.getDefaultInstance();
+        return manifests.getOrDefault(partition, PartitionManifest.getDefaultInstance());
     }
 
     @Override

@@ -9,9 +9,9 @@ import io.tidemark.benchmarks.fairness.FairnessCommand;
 import io.tidemark.benchmarks.fanout.FanOutCommand;
 import io.tidemark.benchmarks.faults.FaultsCommand;
 import io.tidemark.benchmarks.ingest.IngestCommand;
+import io.tidemark.benchmarks.partition.FullReaderCommand;
 import io.tidemark.benchmarks.partition.PartitionCommand;
 import io.tidemark.benchmarks.restart.RestartCommand;
-import io.tidemark.benchmarks.rounds.RoundsCommand;
 import io.tidemark.benchmarks.scale.ScaleCommand;
 import io.tidemark.benchmarks.speed.GoodputCommand;
 import java.util.concurrent.Callable;
@@ -32,7 +32,7 @@ import picocli.CommandLine.Spec;
             OperationsCommand.class,
             RelevanceCommand.class,
             PartitionCommand.class,
-            RoundsCommand.class,
+            FullReaderCommand.class,
             FanOutCommand.class,
             FailureCommand.class,
             FairnessCommand.class,

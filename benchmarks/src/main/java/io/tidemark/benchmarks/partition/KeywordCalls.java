@@ -62,38 +62,50 @@ final class KeywordCalls {
         }
     }
 
-    /** Returns a task that sends each query's search above its floor, and this partition's share of the probes and fetches. */
+    /** Returns a task that sends the probes, the searches and the fetches of {@code queries}, each kind in its own batches. */
     Runnable prepareCalls(LoopbackReader reader, List<SearchRequest> queries) {
-        int partitionCount = workload.partitionCount();
         List<ReaderRequest.Builder> probes = new ArrayList<>();
         List<ReaderRequest.Builder> searches = new ArrayList<>();
         List<ReaderRequest.Builder> fetches = new ArrayList<>();
         for (SearchRequest query : queries) {
-            KeywordRequest request = createRequest(query);
-            if (partitionCount > 1) {
-                ReaderRequest probe = createProbe(query);
-                Hits probeResult = Objects.requireNonNull(probeResultsByFingerprint.get(computeFingerprint(probe)));
-                request = KeywordProbe.createCandidateRequest(request, probeResult, partitionCount);
-                if (random.nextInt(partitionCount) == 0) {
-                    probes.add(probe.toBuilder());
-                }
-            }
-            searches.add(
-                    ReaderRequest.newBuilder().setPartitionCount(partitionCount).setKeyword(request));
-            FetchRequest.Builder fetch = sampleFetch(query.limit());
-            if (fetch.getIdsCount() > 0) {
-                fetches.add(ReaderRequest.newBuilder().setFetch(fetch));
+            for (ReaderRequest call : createCalls(query, 0)) {
+                (call.getIsProbe() ? probes : call.hasFetch() ? fetches : searches).add(call.toBuilder());
             }
         }
         return () -> List.of(probes, searches, fetches).forEach(reader::executeCalls);
     }
 
-    private FetchRequest.Builder sampleFetch(int hitCount) {
+    /** Returns the query's search above its floor, and with one partition's probability its probe and a fetch. */
+    List<ReaderRequest> createCalls(SearchRequest query, int partition) {
+        int partitionCount = workload.partitionCount();
+        List<ReaderRequest> calls = new ArrayList<>();
+        KeywordRequest request = createRequest(query);
+        if (partitionCount > 1) {
+            ReaderRequest probe = createProbe(query);
+            Hits probeResult = Objects.requireNonNull(probeResultsByFingerprint.get(computeFingerprint(probe)));
+            request = KeywordProbe.createCandidateRequest(request, probeResult, partitionCount);
+            if (random.nextInt(partitionCount) == 0) {
+                calls.add(probe);
+            }
+        }
+        calls.add(ReaderRequest.newBuilder()
+                .setPartitionCount(partitionCount)
+                .setKeyword(request)
+                .build());
+        FetchRequest.Builder fetch = sampleFetch(query.limit(), partition);
+        if (fetch.getIdsCount() > 0) {
+            calls.add(ReaderRequest.newBuilder().setFetch(fetch).build());
+        }
+        return calls;
+    }
+
+    private FetchRequest.Builder sampleFetch(int hitCount, int partition) {
         FetchRequest.Builder fetch = FetchRequest.newBuilder();
         for (int hit = 0; hit < hitCount; hit++) {
             if (random.nextInt(workload.partitionCount()) == 0) {
-                String id = Tenant.formatId(random.nextInt(workload.documentCount()));
-                fetch.addIds(ByteString.copyFromUtf8(id)).addPartitions(0);
+                String id = Tenant.formatId(random.nextInt(workload.documentCount()))
+                        + ReaderPartitions.getIdSuffix(partition);
+                fetch.addIds(ByteString.copyFromUtf8(id)).addPartitions(partition);
             }
         }
         return fetch;

@@ -32,18 +32,26 @@ import org.apache.lucene.util.IOUtils;
 public final class PartitionBuilder {
     public static final long COLLECTION_ID = 1;
 
+    private static final String MANIFEST_NAME = "manifest";
     private static final int WRITES_PER_BATCH = 100;
     private static final int FLUSH_DOCUMENT_COUNT = 50_000;
     /** The fraction of the flushes in each segment and all older ones. The merge policy keeps these sizes. */
     private static final double[] SEGMENT_END_FRACTIONS = {0.8, 0.95, 1};
 
     private final Path directory;
+    private final String namePrefix;
     private final List<IndexComponent<?>> components;
     private final SegmentWriter writer;
     private final Collection collection;
 
     PartitionBuilder(Path directory, List<IndexComponent<?>> components, Collection collection) {
+        this(directory, "", components, collection);
+    }
+
+    /** @param namePrefix starts each file's name, so that several partitions can share an object store */
+    PartitionBuilder(Path directory, String namePrefix, List<IndexComponent<?>> components, Collection collection) {
         this.directory = directory;
+        this.namePrefix = namePrefix;
         this.components = components;
         this.writer = new SegmentWriter(directory, components);
         this.collection = collection;
@@ -89,11 +97,11 @@ public final class PartitionBuilder {
 
     /** Opens the written segments without changing them. The caller closes the result. */
     PartitionIndex openPartition(Path runDirectory) throws IOException {
-        return openIndex(
-                directory,
-                runDirectory,
-                components,
-                PartitionManifest.parseFrom(Files.readAllBytes(getManifestFile())));
+        return openIndex(directory, runDirectory, components, readManifest(directory, namePrefix));
+    }
+
+    static PartitionManifest readManifest(Path directory, String namePrefix) throws IOException {
+        return PartitionManifest.parseFrom(Files.readAllBytes(directory.resolve(namePrefix + MANIFEST_NAME)));
     }
 
     void applyWrites(PartitionIndex index, Stream<WriteRequest> writes) throws IOException {
@@ -108,7 +116,7 @@ public final class PartitionBuilder {
     }
 
     private Path getManifestFile() {
-        return directory.resolve("manifest");
+        return directory.resolve(namePrefix + MANIFEST_NAME);
     }
 
     /** Opens an index that keeps every version and does its background work on the calling thread. */
@@ -151,7 +159,7 @@ public final class PartitionBuilder {
         long afterTs = flushes.getFirst().getAfterTs();
         try {
             List<SegmentInfo> merged = writer.mergeSegments(
-                    "merge-" + afterTs, new MergePolicy.Merge(flushes, afterTs == 0), Retention.KEEP_ALL);
+                    namePrefix + "merge-" + afterTs, new MergePolicy.Merge(flushes, afterTs == 0), Retention.KEEP_ALL);
             for (SegmentInfo flush : flushes) {
                 SegmentFiles.deleteFiles(directory, flush);
             }
@@ -166,7 +174,7 @@ public final class PartitionBuilder {
         return convertWrite(request, commitTs, Collection.getDefaultInstance());
     }
 
-    private static List<Mutation> convertWrite(WriteRequest request, long commitTs, Collection collection) {
+    static List<Mutation> convertWrite(WriteRequest request, long commitTs, Collection collection) {
         return WriteParser.parseWrite(Json.MAPPER.writeValueAsBytes(request)).operations().stream()
                 .map(operation -> operation
                         .setAnalyzer(collection.getAnalyzer())

@@ -11,7 +11,7 @@ import io.tidemark.reader.ReaderLane;
 import java.io.IOException;
 import java.util.Set;
 
-/** What differs between releases, besides {@link KeywordCalls}. {@code benchmarks/release-0.3.0} replaces both classes. */
+/** Creates a lane's readers and calls. */
 final class ReaderProtocol {
     private ReaderProtocol() {}
 

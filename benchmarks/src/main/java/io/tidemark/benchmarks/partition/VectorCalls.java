@@ -14,25 +14,26 @@ import java.util.function.Function;
 record VectorCalls(LoopbackReader reader, int partitionCount) {
     /** Returns a task that only sends the calls and waits for them. */
     Runnable prepareCalls(List<SearchRequest> queries) {
-        List<ReaderRequest.Builder> calls =
-                queries.stream().map(this::createFirstCall).toList();
+        List<ReaderRequest.Builder> calls = queries.stream()
+                .map(query -> createFirstCall(query, partitionCount))
+                .toList();
         return () -> reader.executeCalls(calls);
     }
 
     List<Hits> searchFirstRound(List<SearchRequest> queries) {
-        return searchHits(queries, this::createFirstCall);
+        return searchHits(queries, query -> createFirstCall(query, partitionCount));
     }
 
     /** The second round, which a root sends if a partition may have withheld a hit. */
     List<Hits> searchAtFullDepth(List<SearchRequest> queries) {
-        return searchHits(queries, query -> ReaderRequest.newBuilder().setVector(createRequest(query)));
+        return searchHits(queries, query -> ReaderRequest.newBuilder().setVector(createRequest(query, partitionCount)));
     }
 
     List<Hits> searchExactly(List<SearchRequest> queries) {
         return searchHits(
                 queries,
                 query -> ReaderRequest.newBuilder()
-                        .setVector(createRequest(query).setExact(true)));
+                        .setVector(createRequest(query, partitionCount).setExact(true)));
     }
 
     private List<Hits> searchHits(
@@ -42,11 +43,11 @@ record VectorCalls(LoopbackReader reader, int partitionCount) {
                 .toList();
     }
 
-    private ReaderRequest.Builder createFirstCall(SearchRequest query) {
-        return ReaderProtocol.createVectorCall(createRequest(query), partitionCount);
+    static ReaderRequest.Builder createFirstCall(SearchRequest query, int partitionCount) {
+        return ReaderProtocol.createVectorCall(createRequest(query, partitionCount), partitionCount);
     }
 
-    private VectorRequest.Builder createRequest(SearchRequest query) {
+    private static VectorRequest.Builder createRequest(SearchRequest query, int partitionCount) {
         VectorRequest.Builder request = query.vector().isEmpty()
                 ? VectorRequest.newBuilder().setVector(ByteString.copyFrom(Embedding.embedText(query.query())))
                 : VectorRequest.newBuilder().setFloatVector(query.vector());

@@ -3,9 +3,6 @@
  *
  * <p>The partition is written with the indexer's segment writer, without a log or an object store. It is queried over
  * loopback gRPC through the reader's stream, queue and executor, which run in the benchmark's process.
- *
- * <p>{@code benchmarks/release-0.3.0/install} compiles this package and {@code workload} against that release, so only {@code
- * LoopbackReader}, {@code ReaderProtocol} and {@code KeywordCalls} may use what it lacks.
  */
 @NullMarked
 package io.tidemark.benchmarks.partition;

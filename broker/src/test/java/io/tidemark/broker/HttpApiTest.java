@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.CommitUnknownException;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.AcceptedLoss;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -191,6 +193,21 @@ class HttpApiTest extends BrokerFixture {
         assertThat(response.requireError(429, "overloaded")).contains("partition 3");
         assertThat(response.raw().headers().firstValue("Retry-After")).contains("1");
         sendRequest("POST", "/v1/collections/small/write", deletes).requireSuccess();
+    }
+
+    @Test
+    void pinsANewerSnapshotIfTheLatestOneExpiresBeforeThePinCommits() {
+        Runnable expireOnce = () -> {
+            controller.commandAction = () -> {};
+            throw new TidemarkException(ErrorCode.SNAPSHOT_EXPIRED, "The snapshot has expired");
+        };
+        controller.commandAction = expireOnce;
+        JsonNode pin = sendRequest("POST", "/v1/pins", "{}").requireSuccess();
+        sendRequest("DELETE", "/v1/pins/" + pin.get("pin_id").asString(), null).requireSuccess();
+
+        controller.commandAction = expireOnce;
+        sendRequest("POST", "/v1/pins", "{\"snapshot_ts\": " + pin.get("snapshot_ts") + "}")
+                .requireError(410, "snapshot_expired");
     }
 
     @Test

@@ -41,9 +41,19 @@ public final class PinService {
      */
     public Pin createPin(
             OptionalLong snapshotTs, long ttlMs, boolean holdsChanges, String ownerSuffix, Deadline deadline) {
-        long pinnedTs = snapshotTs.orElseGet(() -> Futures.awaitController(controller.requestFreshCut(), deadline));
         String uuid = getClusterTag() + UUID.randomUUID().toString().substring(CLUSTER_TAG_LENGTH);
-        return renewPin(pinnedTs + (holdsChanges ? CHANGES_MARKER : "") + "-" + uuid + ownerSuffix, ttlMs, deadline);
+        String idSuffix = (holdsChanges ? CHANGES_MARKER : "") + "-" + uuid + ownerSuffix;
+        while (true) {
+            long pinnedTs = snapshotTs.orElseGet(() -> Futures.awaitController(controller.requestFreshCut(), deadline));
+            try {
+                return renewPin(pinnedTs + idSuffix, ttlMs, deadline);
+            } catch (TidemarkException failure) {
+                // A stall between the two calls can outlast a short snapshot_retention.
+                if (snapshotTs.isPresent() || failure.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+                    throw failure;
+                }
+            }
+        }
     }
 
     public Pin renewPin(String pinId, long ttlMs, Deadline deadline) {

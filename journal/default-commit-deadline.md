@@ -25,3 +25,8 @@ The options were compared by reasoning; none was timed.
 have to wait 10 s before its first write.
 
 **Tests.** `TidemarkClientTest` and `test_transport.py`: the deadline's value, its renewal, and the wait.
+
+**Drops and replacements** had the same gap: the broker started their deadline when it read the request, so a delayed `DELETE` dropped a
+collection that had been created again. They now count as writes of all ids. A condition on `created_ts` would not suffice: a `PUT` succeeds
+on the collection that still exists, and the delayed drop then removes the later writes. Their timestamp comes from the refusal of a
+`replace` with deadline 0 and no source, because an empty write fails for a missing collection and under overload. `DelayedDropTest` has the case.

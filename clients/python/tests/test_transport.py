@@ -36,7 +36,8 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         return super().handle_expect_100()
 
     def do_POST(self):
-        request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        request = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "{}")
+        self.server.paths.append(self.path)
         if request.get("commit_deadline_ts") == 0:
             status, body = format_deadline_refusal(self.server.timestamps.pop(0))
         else:
@@ -59,6 +60,12 @@ class ScriptedHandler(BaseHTTPRequestHandler):
                     self.wfile.write(character.encode())
                     time.sleep(0.1)
 
+    def do_DELETE(self):
+        self.do_POST()
+
+    def do_PUT(self):
+        self.do_POST()
+
 
 class TransportTest(unittest.TestCase):
     def setUp(self):
@@ -68,7 +75,7 @@ class TransportTest(unittest.TestCase):
     def start_server(self, *, is_stopping):
         server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler))
         server.requests, server.replies, server.connections, server.is_stopping = [], [], [], is_stopping
-        server.timestamps = [1]
+        server.timestamps, server.paths = [1], []
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         self.addCleanup(server.shutdown)
         return server, f"http://127.0.0.1:{server.server_port}"
@@ -119,6 +126,21 @@ class TransportTest(unittest.TestCase):
         self.assertEqual(len(self.server.timestamps), 2)
         self.client.write("c", deletes=[{"id": "a", "version": 1}])
         self.assertEqual(self.server.timestamps, [])
+
+    def test_reuses_name_of_unanswered_drop_or_replacement_only_after_its_deadline(self):
+        for send_unanswered, send_later in [
+            (lambda: self.client.delete_collection("c"), lambda: self.client.create_collection("c")),
+            (lambda: self.client.replace_collection("c", "d"), lambda: self.client.write("c", deletes=["a"])),
+            (lambda: self.client.replace_collection("c", "d"), lambda: self.client.create_collection("d")),
+        ]:
+            self.server.replies += [CONNECTION_CLOSED, COMMITTED]
+            with self.assertRaises(TidemarkError) as caught:
+                send_unanswered()
+            deadline_ts = caught.exception.commit_deadline_ts
+            self.assertIn(f"?commit_deadline_ts={deadline_ts}", self.server.paths[-1])
+            self.server.timestamps[:] = [deadline_ts - 1, deadline_ts]
+            send_later()
+            self.assertEqual(self.server.timestamps, [])
 
     def test_retries_refused_write(self):
         self.server.replies += [format_error(429, "overloaded"), format_error(503, "unavailable"), COMMITTED]

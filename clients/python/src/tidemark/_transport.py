@@ -31,7 +31,7 @@ class Transport:
     def execute_call(
         self,
         method: str,
-        path: str,
+        path: str | Callable[[], str],
         body: Body | None = None,
         *,
         timeout_ms: int = 30_000,
@@ -49,7 +49,7 @@ class Transport:
             response = None
             try:
                 broker = self._select_broker(call_number + attempt)
-                response = broker.exchange_request(method, path, payload, timeout_seconds)
+                response = broker.exchange_request(method, path() if callable(path) else path, payload, timeout_seconds)
                 return _parse_response(broker.url, response, required_field)
             except TidemarkError as error:
                 is_safe = is_repeatable or not error.is_outcome_unknown

@@ -4,7 +4,7 @@ import itertools
 import re
 import threading
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from tidemark._transport import Body, Transport
@@ -17,6 +17,12 @@ _MIN_COMMIT_WINDOW_MS = 1000
 _MAX_DEADLINE_RENEWAL_COUNT = 2
 _POLL_INTERVAL_SECONDS = 0.1
 _WAIT_MARGIN_SECONDS = 2
+_COLLECTION_WINDOW_MS = 5000
+_COLLECTION_TIMEOUT_MS = 30_000
+# Stands for all ids of a collection. No document has it.
+_ALL_IDS = ""
+# Unlike a write, this request returns the timestamp also while the collection is missing or writes are refused.
+_TIMESTAMP_SUFFIX = "/replace?commit_deadline_ts=0"
 # The API specifies this end of the message of commit_deadline_passed.
 _LATEST_TIMESTAMP = re.compile(r"latest timestamp (\d+)$")
 
@@ -25,7 +31,8 @@ class WriteSender:
     """Sends writes so that one with an unknown outcome, which a paused broker may still hold, cannot undo a later one.
 
     Every write has a `commit_deadline_ts`, and a later write of one of its ids waits until the cluster has passed that
-    timestamp. An error in the estimate of the cluster's timestamp changes only the length of that wait.
+    timestamp. An error in the estimate of the cluster's timestamp changes only the length of that wait. A drop or a
+    replacement counts as a write of all ids of its collections.
     """
 
     def __init__(self, transport: Transport) -> None:
@@ -36,50 +43,88 @@ class WriteSender:
         """By path and id, the deadlines of the writes with an unknown outcome, until the cluster has passed them."""
         self._lock = threading.Lock()
 
-    def commit_write(self, path: str, body: Mapping[str, Any], commit_deadline_ts: int | None) -> int:
+    def commit_write(self, collection_path: str, body: Mapping[str, Any], commit_deadline_ts: int | None) -> int:
         """Returns `commit_ts`. The caller orders later writes itself if it sets `commit_deadline_ts`."""
-        self._wait_for_pending_deadlines(path, body)
-        timeout_ms = body["timeout_ms"]
+        path, timeout_ms = collection_path + "/write", body["timeout_ms"]
+        keys = itertools.chain([(collection_path, _ALL_IDS)], _iterate_keys(collection_path, body))
+        self._wait_for_pending_deadlines(keys, path, timeout_ms)
         if commit_deadline_ts is not None:
             return self._send_write(path, {**body, "commit_deadline_ts": commit_deadline_ts}, timeout_ms)
+
+        def send_write(renew_deadline: Callable[[], int]) -> int:
+            return self._send_write(path, lambda: {**body, "commit_deadline_ts": renew_deadline()}, timeout_ms)
+
+        self._refresh_sample(path, timeout_ms)
+        window_ms = max(timeout_ms, _MIN_COMMIT_WINDOW_MS)
+        return self._commit_with_estimated_deadline(send_write, window_ms, _iterate_keys(collection_path, body))
+
+    def commit_collection_change(
+        self, method: str, path: str, body: Body | None, collection_paths: Sequence[str], timestamp_field: str
+    ) -> int:
+        """Sends a drop or a replacement of the collections at `collection_paths`, and returns its timestamp."""
+        timestamp_path = collection_paths[0] + _TIMESTAMP_SUFFIX
+        with self._lock:
+            pending_keys = [key for key in self._pending_deadlines if key[0] in collection_paths]
+        self._wait_for_pending_deadlines(pending_keys, timestamp_path, _COLLECTION_TIMEOUT_MS)
+
+        def send_change(renew_deadline: Callable[[], int]) -> int:
+            ts = self._transport.execute_call(
+                method,
+                lambda: f"{path}?commit_deadline_ts={renew_deadline()}",
+                body,
+                is_repeatable=False,
+                required_field=timestamp_field,
+            )
+            return self._record_timestamp(ts)
+
+        self._refresh_sample(timestamp_path, _COLLECTION_WINDOW_MS)
+        keys = [(collection_path, _ALL_IDS) for collection_path in collection_paths]
+        return self._commit_with_estimated_deadline(send_change, _COLLECTION_WINDOW_MS, keys)
+
+    def wait_for_collection_changes(self, collection_path: str) -> None:
+        """Returns once no unanswered drop or replacement of this client can still affect the collection."""
+        keys = [(collection_path, _ALL_IDS)]
+        self._wait_for_pending_deadlines(keys, collection_path + _TIMESTAMP_SUFFIX, _COLLECTION_TIMEOUT_MS)
+
+    def _refresh_sample(self, path: str, timeout_ms: int) -> None:
         if time.monotonic() - self._sample[1] >= _MAX_SAMPLE_AGE_SECONDS:
             self._read_timestamp(path, timeout_ms)
+
+    def _commit_with_estimated_deadline(
+        self, send_request: Callable[[Callable[[], int]], int], window_ms: int, keys: Iterable[tuple[str, str]]
+    ) -> int:
+        """`send_request` calls its argument for the `commit_deadline_ts` of each attempt."""
+        sent_deadline_ts = 0
+
+        def renew_deadline() -> int:
+            nonlocal sent_deadline_ts
+            sample_ts, sample_time = self._sample
+            sent_deadline_ts = sample_ts + int((time.monotonic() - sample_time) * 1e6) + 1000 * window_ms
+            return sent_deadline_ts
+
         for _ in range(1 + _MAX_DEADLINE_RENEWAL_COUNT):
             try:
-                return self._commit_with_estimated_deadline(path, body)
+                return send_request(renew_deadline)
             except TidemarkError as error:
-                self._record_timestamp(_parse_latest_ts(error))
+                if not error.is_outcome_unknown:
+                    self._record_timestamp(_parse_latest_ts(error))
+                    continue
+                deadline_ts = error.commit_deadline_ts or sent_deadline_ts
+                with self._lock:
+                    for key in keys:
+                        self._pending_deadlines[key] = max(deadline_ts, self._pending_deadlines.get(key, 0))
+                raise TidemarkError(error.status, error.code, error.message, error.retryable, deadline_ts) from error
         raise _create_refusal("the write did not commit within timeout_ms; retry, or raise it")
 
-    def _commit_with_estimated_deadline(self, path: str, body: Mapping[str, Any]) -> int:
-        window_micros = 1000 * max(body["timeout_ms"], _MIN_COMMIT_WINDOW_MS)
-        sent_body = dict(body)
-
-        def renew_deadline() -> Mapping[str, Any]:
-            sample_ts, sample_time = self._sample
-            sent_body["commit_deadline_ts"] = sample_ts + int((time.monotonic() - sample_time) * 1e6) + window_micros
-            return sent_body
-
-        try:
-            return self._send_write(path, renew_deadline, body["timeout_ms"])
-        except TidemarkError as error:
-            if not error.is_outcome_unknown:
-                raise
-            deadline_ts = error.commit_deadline_ts or sent_body["commit_deadline_ts"]
-            with self._lock:
-                for key in _iterate_keys(path, body):
-                    self._pending_deadlines[key] = max(deadline_ts, self._pending_deadlines.get(key, 0))
-            raise TidemarkError(error.status, error.code, error.message, error.retryable, deadline_ts) from error
-
-    def _wait_for_pending_deadlines(self, path: str, body: Mapping[str, Any]) -> None:
+    def _wait_for_pending_deadlines(self, keys: Iterable[tuple[str, str]], path: str, timeout_ms: int) -> None:
         if not self._pending_deadlines:
             return
-        deadline_ts = max((self._pending_deadlines.get(key, 0) for key in _iterate_keys(path, body)), default=0)
-        end_time = time.monotonic() + body["timeout_ms"] / 1000 + _WAIT_MARGIN_SECONDS
-        while deadline_ts and self._read_timestamp(path, body["timeout_ms"]) < deadline_ts:
+        deadline_ts = max((self._pending_deadlines.get(key, 0) for key in keys), default=0)
+        end_time = time.monotonic() + timeout_ms / 1000 + _WAIT_MARGIN_SECONDS
+        while deadline_ts and self._read_timestamp(path, timeout_ms) < deadline_ts:
             if time.monotonic() >= end_time:
                 raise _create_refusal(
-                    f"an earlier write of one of these ids can still commit until timestamp {deadline_ts}; retry later"
+                    f"an earlier write, drop or replacement can still commit until timestamp {deadline_ts}; retry later"
                 )
             time.sleep(_POLL_INTERVAL_SECONDS)
 

@@ -63,6 +63,7 @@ class Client:
 
     def create_collection(self, collection: str, **settings: Unpack[models.CollectionSettings]) -> None:
         """Succeeds if the collection exists with these settings."""
+        self._writes.wait_for_collection_changes(_format_path(collection))
         self._transport.execute_call("PUT", _format_path(collection), settings)
 
     def get_collection(self, collection: str) -> models.CollectionInfo:
@@ -70,18 +71,17 @@ class Client:
 
     def delete_collection(self, collection: str) -> None:
         """Like a write, this is not repeated when its outcome is unknown."""
-        self._transport.execute_call(
-            "DELETE", _format_path(collection), is_repeatable=False, required_field="dropped_ts"
-        )
+        path = _format_path(collection)
+        self._writes.commit_collection_change("DELETE", path, None, [path], "dropped_ts")
 
     def replace_collection(self, collection: str, source: str) -> int:
         """Gives `source` the name `collection` at one timestamp, which it returns, and drops the predecessor.
 
         Like a write, this is not repeated when its outcome is unknown.
         """
-        path = _format_path(collection, "/replace")
-        published_ts: int = self._transport.execute_call(
-            "POST", path, {"source": source}, is_repeatable=False, required_field="published_ts"
+        paths = [_format_path(collection), _format_path(source)]
+        published_ts = self._writes.commit_collection_change(
+            "POST", _format_path(collection, "/replace"), {"source": source}, paths, "published_ts"
         )
         self._record_commit(collection, published_ts)
         return published_ts
@@ -102,7 +102,7 @@ class Client:
         `timeout_ms` after the attempt, and after an unknown outcome a later write of one of these ids waits for it.
         """
         body = {"upserts": upserts, "deletes": deletes, "patches": patches, "timeout_ms": timeout_ms}
-        commit_ts = self._writes.commit_write(_format_path(collection, "/write"), body, commit_deadline_ts)
+        commit_ts = self._writes.commit_write(_format_path(collection), body, commit_deadline_ts)
         self._record_commit(collection, commit_ts)
         return commit_ts
 

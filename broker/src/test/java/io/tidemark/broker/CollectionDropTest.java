@@ -63,6 +63,30 @@ class CollectionDropTest extends BrokerFixture {
                 .isEqualTo(controller.getDroppedTs(oldId));
     }
 
+    @Test
+    void dropAndReplacementCarryTheClientsDeadlineToTheController() {
+        controller.createCollection("next", 1);
+        long latestTs = log.getLatestTs();
+        assertThat(sendRequest("DELETE", TICKETS + "?commit_deadline_ts=" + latestTs, null)
+                        .requireError(410, "commit_deadline_passed"))
+                .endsWith("latest timestamp " + latestTs);
+        assertThat(controller.commands).isEmpty();
+        controller.commandAction = () -> {
+            controller.advanceTimestamp(10);
+            throw new TidemarkException(ErrorCode.UNAVAILABLE, "After its deadline");
+        };
+
+        sendRequest("DELETE", TICKETS + "?commit_deadline_ts=" + (latestTs + 5), null)
+                .requireError(410, "commit_deadline_passed");
+        sendRequest("POST", TICKETS + "/replace?commit_deadline_ts=" + (latestTs + 15), Map.of("source", "next"))
+                .requireError(410, "commit_deadline_passed");
+
+        assertThat(controller.commands.getFirst().getDropCollection().getCommitDeadlineTs())
+                .isEqualTo(latestTs + 5);
+        assertThat(controller.commands.getLast().getPublishCollection().getCommitDeadlineTs())
+                .isEqualTo(latestTs + 15);
+    }
+
     private Response dropWithoutReply(Runnable action) {
         controller.commandAction = () -> {
             action.run();

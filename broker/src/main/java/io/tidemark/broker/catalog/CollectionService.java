@@ -108,8 +108,9 @@ public final class CollectionService {
      * Gives {@code source} the name {@code name} at one timestamp. As with {@link #dropCollection}, any refusal but {@code
      * commit_unknown} means that this call changes nothing.
      */
-    public Collection publishCollection(Collection source, String name, boolean dropsPredecessor, Deadline deadline) {
-        long commitDeadlineTs = computeCommitDeadline("replacement", deadline);
+    public Collection publishCollection(
+            Collection source, String name, boolean dropsPredecessor, long clientDeadlineTs, Deadline deadline) {
+        long commitDeadlineTs = computeCommitDeadline("replacement", clientDeadlineTs, deadline);
         Command command = Command.newBuilder()
                 .setPublishCollection(PublishCollection.newBuilder()
                         .setCollectionId(source.getId())
@@ -122,9 +123,12 @@ public final class CollectionService {
             return Futures.awaitController(controller.submitCommand(command), deadline)
                     .getCollection();
         } catch (TidemarkException e) {
+            if (e.getCode() != ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
             // The cut is read first, so that the view has every publication through it.
-            if (e.getCode() != ErrorCode.UNAVAILABLE
-                    || (controller.getView().getLatestCut().getTs() >= commitDeadlineTs && isCurrent(source))) {
+            if (controller.getView().getLatestCut().getTs() >= commitDeadlineTs && isCurrent(source)) {
+                checkClientDeadline(clientDeadlineTs);
                 throw e;
             }
             throw new CommitUnknownException(
@@ -146,23 +150,34 @@ public final class CollectionService {
                 : null;
     }
 
-    private long computeCommitDeadline(String operation, Deadline deadline) {
+    /** Throws {@code commit_deadline_passed} if the view has reached the {@code commit_deadline_ts} of a request. */
+    public void checkClientDeadline(long clientDeadlineTs) {
+        long latestTs = controller.getView().getLatestCut().getTs();
+        if (clientDeadlineTs <= latestTs) {
+            throw new TidemarkException(
+                    ErrorCode.COMMIT_DEADLINE_PASSED,
+                    "The request did not commit by its commit_deadline_ts " + clientDeadlineTs
+                            + "; send it again with one above the latest timestamp " + latestTs);
+        }
+    }
+
+    private long computeCommitDeadline(String operation, long clientDeadlineTs, Deadline deadline) {
         long remainingMicros = TimeUnit.NANOSECONDS.toMicros(deadline.getRemainingNanos());
         if (remainingMicros <= 0) {
             throw new TidemarkException(
                     ErrorCode.UNAVAILABLE,
                     deadline.timeoutMs() + " ms passed before the " + operation + " was sent; retry it");
         }
-        return controller.getView().getLatestCut().getTs() + remainingMicros;
+        return Math.min(clientDeadlineTs, controller.getView().getLatestCut().getTs() + remainingMicros);
     }
 
     /**
      * Returns the timestamp of the drop. Any refusal but {@code commit_unknown} means that this call drops nothing,
      * because a client repeats it by name, which may by then belong to another collection.
      */
-    public long dropCollection(Collection collection, Deadline deadline) {
+    public long dropCollection(Collection collection, long clientDeadlineTs, Deadline deadline) {
         ClusterView view = controller.getView();
-        long commitDeadlineTs = computeCommitDeadline("drop", deadline);
+        long commitDeadlineTs = computeCommitDeadline("drop", clientDeadlineTs, deadline);
         Command command = Command.newBuilder()
                 .setDropCollection(DropCollection.newBuilder()
                         .setCollectionId(collection.getId())
@@ -183,6 +198,7 @@ public final class CollectionService {
                 return droppedTs;
             }
             if (latestTs >= commitDeadlineTs && !view.isCollectionDropped(collection.getId())) {
+                checkClientDeadline(clientDeadlineTs);
                 throw e;
             }
             throw new CommitUnknownException(

@@ -1,7 +1,6 @@
 package io.tidemark.client;
 
 import java.time.Duration;
-import java.util.Map;
 
 /**
  * A collection that is being built, and that appears whole or not at all. A background thread renews its lease, so the
@@ -18,6 +17,7 @@ public final class HiddenCollection implements AutoCloseable {
     static final Duration TTL = Duration.ofMinutes(1);
 
     private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(5);
+    private static final int MAX_PUBLICATION_COUNT = 3;
 
     private final TidemarkClient client;
     private final String collection;
@@ -41,19 +41,31 @@ public final class HiddenCollection implements AutoCloseable {
 
     /** Returns {@code published_ts}. Fails with {@code collection_exists} if another collection has the name. */
     public long publish() {
-        return sendPublication(Map.of("source", hiddenName, "if_absent", true));
+        return sendPublication(/* ifAbsent= */ true);
     }
 
     /** Returns {@code published_ts}, at which a collection that had the name is dropped. */
     public long publishOrReplace() {
-        return sendPublication(Map.of("source", hiddenName));
+        return sendPublication(/* ifAbsent= */ false);
     }
 
-    private long sendPublication(Map<String, Object> body) {
-        long publishedTs = client.publishCollection(collection, body, /* isRepeatable= */ true);
-        isPublished = true;
-        renewer.interrupt();
-        return publishedTs;
+    /** A repeated request resolves an unknown outcome, because the broker recognizes a hidden source that it has published. */
+    private long sendPublication(boolean ifAbsent) {
+        TidemarkClientException unknownOutcome = null;
+        for (int count = 1; ; count++) {
+            try {
+                long publishedTs = client.publishCollection(collection, hiddenName, ifAbsent);
+                isPublished = true;
+                renewer.interrupt();
+                return publishedTs;
+            } catch (TidemarkClientException e) {
+                unknownOutcome = e.isOutcomeUnknown() ? e : unknownOutcome;
+                if (!e.isOutcomeUnknown() || count == MAX_PUBLICATION_COUNT) {
+                    // A transient refusal says nothing about an earlier request.
+                    throw unknownOutcome != null && e.getError().retryable() ? unknownOutcome : e;
+                }
+            }
+        }
     }
 
     private static void renewLease(TidemarkClient client, String hiddenName) {

@@ -1,6 +1,5 @@
 package io.tidemark.client;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.client.BrokerTransport.Call;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -30,12 +29,6 @@ public final class TidemarkClient implements AutoCloseable {
     private static final int DEFAULT_READ_TIMEOUT_MS = 1000;
     private static final int DEFAULT_SCAN_TIMEOUT_MS = 10_000;
     private static final int OTHER_TIMEOUT_MS = 30_000;
-
-    private record DropResponse(
-            @JsonProperty(required = true) long droppedTs) {}
-
-    private record ReplaceResponse(
-            @JsonProperty(required = true) long publishedTs) {}
 
     private record PinRequest(
             long ttlMs, @Nullable Long snapshotTs, @Nullable Boolean holdChanges) {}
@@ -73,6 +66,7 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** Creates a collection; succeeds if it exists with these settings. */
     public void createCollection(String collection, CollectionSettings settings) {
+        writes.waitForCollectionChanges(formatPath(collection, ""));
         executeRepeatable("PUT", formatPath(collection, ""), settings, JsonNode.class);
     }
 
@@ -82,8 +76,8 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** Drops a collection. Like a write, it is not repeated when its outcome is unknown. */
     public void deleteCollection(String collection) {
-        transport.executeCall(
-                new Call("DELETE", formatPath(collection, ""), null, OTHER_TIMEOUT_MS, false), DropResponse.class);
+        String path = formatPath(collection, "");
+        writes.commitCollectionChange("DELETE", path, null, List.of(path));
     }
 
     /**
@@ -91,12 +85,15 @@ public final class TidemarkClient implements AutoCloseable {
      * that name. Like a write, it is not repeated when its outcome is unknown.
      */
     public long replaceCollection(String collection, String source) {
-        return publishCollection(collection, Map.of("source", source), /* isRepeatable= */ false);
+        return publishCollection(collection, source, /* ifAbsent= */ false);
     }
 
-    long publishCollection(String collection, Map<String, Object> body, boolean isRepeatable) {
-        Call call = new Call("POST", formatPath(collection, "/replace"), body, OTHER_TIMEOUT_MS, isRepeatable);
-        long publishedTs = transport.executeCall(call, ReplaceResponse.class).publishedTs();
+    long publishCollection(String collection, String source, boolean ifAbsent) {
+        long publishedTs = writes.commitCollectionChange(
+                "POST",
+                formatPath(collection, "/replace"),
+                Map.of("source", source, "if_absent", ifAbsent),
+                List.of(formatPath(collection, ""), formatPath(source, "")));
         if (readsOwnWrites) {
             commits.recordCommit(collection, publishedTs);
         }
@@ -131,7 +128,7 @@ public final class TidemarkClient implements AutoCloseable {
      * ApiError#commitDeadlineTs}. A later write of one of its ids waits for that timestamp.
      */
     public long write(String collection, WriteRequest request) {
-        long commitTs = writes.commitWrite(formatPath(collection, "/write"), request);
+        long commitTs = writes.commitWrite(formatPath(collection, ""), request);
         if (readsOwnWrites) {
             commits.recordCommit(collection, commitTs);
         }

@@ -1,12 +1,16 @@
 package io.tidemark.client;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.client.BrokerTransport.Call;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -16,11 +20,16 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Sends writes so that one with an unknown outcome, which a paused broker or a proxy may still hold, cannot undo a later
  * one. Every write has a {@code commit_deadline_ts}, and a later write of one of its ids waits until the cluster has passed
- * that timestamp. An error of the {@link ClusterClock} changes only the length of that wait. Thread-safe.
+ * that timestamp. A drop or a replacement counts as a write of all ids of its collections.
+ *
+ * <p>An error of the {@link ClusterClock} changes only the length of that wait. Thread-safe.
  */
 final class WriteSender {
     private static final int MAX_REQUEST_BYTES = 16 << 20;
     private static final int DEFAULT_TIMEOUT_MS = 5000;
+    private static final int COLLECTION_TIMEOUT_MS = 30_000;
+    /** Stands for all ids of a collection. No document has it. */
+    private static final String ALL_IDS = "";
     /** The estimate lags the cluster by a response's latency, which must not use up a short {@code timeout_ms}. */
     private static final int MIN_COMMIT_WINDOW_MS = 1000;
 
@@ -29,8 +38,9 @@ final class WriteSender {
     /** The API specifies this end of the message of {@code commit_deadline_passed}. */
     private static final Pattern LATEST_TIMESTAMP = Pattern.compile("latest timestamp (\\d{1,18})$");
 
-    private record WriteResponse(
-            @JsonProperty(required = true) long commitTs) {}
+    private record CommitResponse(
+            @JsonProperty(required = true) @JsonAlias({"dropped_ts", "published_ts"})
+            long commitTs) {}
 
     private record DocumentKey(String path, String id) {}
 
@@ -46,19 +56,64 @@ final class WriteSender {
     }
 
     /** Returns the commit timestamp. The caller orders later writes itself if {@code request} has its own deadline. */
-    long commitWrite(String path, WriteRequest request) {
-        waitForPendingDeadlines(path, request);
+    long commitWrite(String collectionPath, WriteRequest request) {
+        String path = collectionPath + "/write";
+        int timeoutMs = getTimeoutMs(request);
+        if (!pendingDeadlines.isEmpty()) {
+            waitForPendingDeadlines(
+                    Stream.concat(
+                            streamKeys(collectionPath, request), Stream.of(new DocumentKey(collectionPath, ALL_IDS))),
+                    path,
+                    timeoutMs);
+        }
         if (request.commitDeadlineTs() != null) {
             return recordTimestamp(transport
-                    .executeCall(createCall(path, request), WriteResponse.class)
+                    .executeCall(createCall(path, request), CommitResponse.class)
                     .commitTs());
         }
         if (clock.needsSample()) {
-            readTimestamp(path, getTimeoutMs(request));
+            readTimestamp(path, timeoutMs);
         }
+        return commitWithRenewals(
+                deadlineTs -> createCall(path, request.withCommitDeadlineTs(deadlineTs)),
+                Math.max(timeoutMs, MIN_COMMIT_WINDOW_MS),
+                () -> streamKeys(collectionPath, request));
+    }
+
+    /** Sends a drop or a replacement of the collections at {@code collectionPaths}, and returns its timestamp. */
+    long commitCollectionChange(String method, String path, @Nullable Object body, List<String> collectionPaths) {
+        String timestampPath = formatTimestampPath(collectionPaths.getFirst());
+        waitForPendingDeadlines(
+                pendingDeadlines.keySet().stream().filter(key -> collectionPaths.contains(key.path())),
+                timestampPath,
+                COLLECTION_TIMEOUT_MS);
+        if (clock.needsSample()) {
+            readTimestamp(timestampPath, DEFAULT_TIMEOUT_MS);
+        }
+        return commitWithRenewals(
+                deadlineTs -> new Call(
+                        method, path + "?commit_deadline_ts=" + deadlineTs, body, COLLECTION_TIMEOUT_MS, false),
+                DEFAULT_TIMEOUT_MS,
+                () -> collectionPaths.stream().map(collectionPath -> new DocumentKey(collectionPath, ALL_IDS)));
+    }
+
+    /** Returns once no unanswered drop or replacement of this client can still affect the collection. */
+    void waitForCollectionChanges(String collectionPath) {
+        waitForPendingDeadlines(
+                Stream.of(new DocumentKey(collectionPath, ALL_IDS)),
+                formatTimestampPath(collectionPath),
+                COLLECTION_TIMEOUT_MS);
+    }
+
+    /** Unlike a write, this request returns the timestamp also while the collection is missing or writes are refused. */
+    private static String formatTimestampPath(String collectionPath) {
+        return collectionPath + "/replace?commit_deadline_ts=0";
+    }
+
+    private long commitWithRenewals(LongFunction<Call> callFactory, int windowMs, Supplier<Stream<DocumentKey>> keys) {
         for (int renewalCount = 0; ; renewalCount++) {
             try {
-                return commitWithEstimatedDeadline(path, request);
+                return commitWithEstimatedDeadline(callFactory, windowMs, keys);
             } catch (TidemarkClientException failure) {
                 recordTimestamp(parseLatestTs(failure));
                 if (renewalCount == MAX_DEADLINE_RENEWAL_COUNT) {
@@ -68,17 +123,18 @@ final class WriteSender {
         }
     }
 
-    private long commitWithEstimatedDeadline(String path, WriteRequest request) {
-        long windowMicros = TimeUnit.MILLISECONDS.toMicros(Math.max(getTimeoutMs(request), MIN_COMMIT_WINDOW_MS));
+    /** @param callFactory returns the request with a given {@code commit_deadline_ts} */
+    private long commitWithEstimatedDeadline(
+            LongFunction<Call> callFactory, int windowMs, Supplier<Stream<DocumentKey>> keys) {
         AtomicLong sentDeadlineTs = new AtomicLong();
         try {
-            WriteResponse response = transport.executeAttempts(
+            CommitResponse response = transport.executeAttempts(
                     () -> {
-                        sentDeadlineTs.set(clock.estimateTimestamp() + windowMicros);
-                        return createCall(path, request.withCommitDeadlineTs(sentDeadlineTs.get()));
+                        sentDeadlineTs.set(clock.estimateTimestamp() + TimeUnit.MILLISECONDS.toMicros(windowMs));
+                        return callFactory.apply(sentDeadlineTs.get());
                     },
                     options.maxAttemptCount(),
-                    WriteResponse.class);
+                    CommitResponse.class);
             return recordTimestamp(response.commitTs());
         } catch (TidemarkClientException failure) {
             if (!failure.isOutcomeUnknown()) {
@@ -87,7 +143,7 @@ final class WriteSender {
             ApiError error = failure.getError();
             long deadlineTs = Objects.requireNonNullElse(error.commitDeadlineTs(), sentDeadlineTs.get());
             if (options.orderWrites()) {
-                streamKeys(path, request).forEach(key -> pendingDeadlines.merge(key, deadlineTs, Math::max));
+                keys.get().forEach(key -> pendingDeadlines.merge(key, deadlineTs, Math::max));
             }
             throw new TidemarkClientException(
                     failure.getHttpStatus(),
@@ -96,20 +152,18 @@ final class WriteSender {
         }
     }
 
-    private void waitForPendingDeadlines(String path, WriteRequest request) {
-        long deadlineTs = pendingDeadlines.isEmpty()
-                ? 0
-                : streamKeys(path, request)
-                        .mapToLong(key -> pendingDeadlines.getOrDefault(key, 0L))
-                        .max()
-                        .orElse(0);
+    /** @param path as in {@link #readTimestamp} */
+    private void waitForPendingDeadlines(Stream<DocumentKey> keys, String path, int timeoutMs) {
+        long deadlineTs = keys.mapToLong(key -> pendingDeadlines.getOrDefault(key, 0L))
+                .max()
+                .orElse(0);
         if (deadlineTs == 0) {
             return;
         }
-        int timeoutMs = getTimeoutMs(request);
         long endNanos = System.nanoTime()
                 + options.responseMargin().plusMillis(timeoutMs).toNanos();
-        String reason = "an earlier write of one of these ids can still commit until timestamp " + deadlineTs;
+        String reason = "an earlier write, drop or replacement of these documents can still commit until timestamp "
+                + deadlineTs;
         while (readTimestamp(path, timeoutMs) < deadlineTs) {
             if (System.nanoTime() - endNanos >= 0) {
                 throw createRefusal(reason + "; retry later", null);
@@ -133,7 +187,7 @@ final class WriteSender {
             // The additional attempt keeps one lost response from costing the write its only attempt.
             int attemptCount = Math.max(2, options.maxAttemptCount());
             return recordTimestamp(transport
-                    .executeAttempts(() -> call, attemptCount, WriteResponse.class)
+                    .executeAttempts(() -> call, attemptCount, CommitResponse.class)
                     .commitTs());
         } catch (TidemarkClientException failure) {
             if (failure.isOutcomeUnknown() && failure.getError().retryable()) {

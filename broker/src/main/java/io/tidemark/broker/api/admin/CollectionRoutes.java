@@ -10,6 +10,7 @@ import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
 import io.tidemark.broker.json.JsonBody;
+import io.tidemark.broker.json.JsonInput;
 import io.tidemark.broker.json.Responses;
 import io.tidemark.broker.search.DocumentService;
 import io.tidemark.broker.snapshot.SnapshotRequest;
@@ -34,7 +35,8 @@ public record CollectionRoutes(ClusterView view, CollectionService collections, 
                         this::listCollections),
                 new JsonRoute(Method.PUT, path, "create_collection", this::createCollection),
                 new JsonRoute(Method.GET, path, "get_collection", this::getCollection),
-                new JsonRoute(Method.DELETE, path, "drop_collection", this::dropCollection));
+                new JsonRoute(
+                        Method.DELETE, path, "drop_collection", List.of("commit_deadline_ts"), this::dropCollection));
     }
 
     private JsonBody listCollections(Exchange exchange) {
@@ -63,11 +65,13 @@ public record CollectionRoutes(ClusterView view, CollectionService collections, 
     private JsonBody dropCollection(Exchange exchange) {
         String name = exchange.getCollectionName();
         Deadline deadline = exchange.createDefaultDeadline();
+        long commitDeadlineTs = getCommitDeadline(exchange);
+        collections.checkClientDeadline(commitDeadlineTs);
         while (true) {
             Collection collection = collections.getCurrentCollection(name, deadline);
             JsonBody description = describeBeforeDrop(collection);
             try {
-                long droppedTs = collections.dropCollection(collection, deadline);
+                long droppedTs = collections.dropCollection(collection, commitDeadlineTs, deadline);
                 return json -> {
                     description.writeFields(json);
                     json.writeNumberProperty("dropped_ts", droppedTs);
@@ -79,6 +83,11 @@ public record CollectionRoutes(ClusterView view, CollectionService collections, 
                 }
             }
         }
+    }
+
+    static long getCommitDeadline(Exchange exchange) {
+        return exchange.getIntegerParameter("commit_deadline_ts", 0, JsonInput.MAX_TIMESTAMP)
+                .orElse(Long.MAX_VALUE);
     }
 
     private JsonBody describeBeforeDrop(Collection collection) {

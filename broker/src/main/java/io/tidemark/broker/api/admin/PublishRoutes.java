@@ -23,7 +23,12 @@ public record PublishRoutes(ClusterView view, CollectionService collections, Rea
         return List.of(
                 new JsonRoute(Method.POST, path + "/hidden", "create_hidden_collection", this::createHiddenCollection),
                 new JsonRoute(Method.POST, path + "/renew", "renew_hidden_collection", this::renewHiddenCollection),
-                new JsonRoute(Method.POST, path + "/replace", "replace_collection", this::replaceCollection));
+                new JsonRoute(
+                        Method.POST,
+                        path + "/replace",
+                        "replace_collection",
+                        List.of("commit_deadline_ts"),
+                        this::replaceCollection));
     }
 
     private JsonBody createHiddenCollection(Exchange exchange) {
@@ -41,6 +46,9 @@ public record PublishRoutes(ClusterView view, CollectionService collections, Rea
 
     private JsonBody replaceCollection(Exchange exchange) {
         String name = Exchange.checkCollectionName(exchange.pathParameter());
+        long commitDeadlineTs = CollectionRoutes.getCommitDeadline(exchange);
+        // This precedes the parser, because clients read the cluster's timestamp with deadline 0 and no source.
+        collections.checkClientDeadline(commitDeadlineTs);
         PublishParser.Replacement request = PublishParser.parseReplacement(exchange.readBody());
         String sourceName = Exchange.checkHiddenOrVisibleName(request.sourceName());
         exchange.checkCollectionAccess(sourceName);
@@ -49,8 +57,8 @@ public record PublishRoutes(ClusterView view, CollectionService collections, Rea
             Collection source = collections.getCurrentCollection(sourceName, deadline);
             // Otherwise the searches of the name would wait for the readers to index the source's last writes.
             opener.awaitIndexed(source, deadline);
-            return Responses.describeCollection(
-                    collections.publishCollection(source, name, request.dropsPredecessor(), deadline));
+            return Responses.describeCollection(collections.publishCollection(
+                    source, name, request.dropsPredecessor(), commitDeadlineTs, deadline));
         } catch (TidemarkException e) {
             // An earlier attempt, whose response was lost, may have published the source.
             Collection published = collections.findPublished(name, sourceName);

@@ -149,32 +149,37 @@ test("a collection with its own vectors takes a query vector", async (context) =
 });
 
 test("a collection with text fields shows them, and searches only the selected ones", async (context) => {
-await fixture.callApi("PUT", "/v1/collections/with-fields", { text_fields: { subject: 3, "<b>notes": 1 } });
-await fixture.writeDocuments("with-fields", { upserts: [
-{ id: "public", texts: { subject: "Refund please", "<b>notes": "refund approved" } },
-{ id: "private", texts: { subject: "Broken kettle", "<b>notes": "no refund" } },
-] });
-const page = await fixture.openPage(context);
-await page.goto(fixture.url);
-await submitSearch(page, "with-fields", "refund");
-assert.deepEqual(await listHitIds(page, "keyword"), ["public", "private"]);
-const firstHit = page.locator("#keyword-lane .hit").first();
-assert.deepEqual(await firstHit.locator(".snippet .field-name").allTextContents(), ["subject", "<b>notes"]);
-assert.deepEqual(await firstHit.locator("mark").allTextContents(), ["Refund", "refund"]);
-await firstHit.locator("summary").click();
-await firstHit.locator(".commit").waitFor();
-assert.deepEqual(await firstHit.locator(".document-text").allTextContents(), ["subject Refund please", "<b>notes refund approved"]);
+  await fixture.callApi("PUT", "/v1/collections/with-fields", { text_fields: { subject: 3, "<b>notes": 1 } });
+  await fixture.writeDocuments("with-fields", {
+    upserts: [
+      { id: "public", texts: { subject: "Refund please", "<b>notes": "refund approved" } },
+      { id: "private", texts: { subject: "Broken kettle", "<b>notes": "no refund" } },
+    ],
+  });
+  const page = await fixture.openPage(context);
+  await page.goto(fixture.url);
+  await submitSearch(page, "with-fields", "refund");
+  assert.deepEqual(await listHitIds(page, "keyword"), ["public", "private"]);
+  const firstHit = page.locator("#keyword-lane .hit").first();
+  assert.deepEqual(await firstHit.locator(".snippet .field-name").allTextContents(), ["subject", "<b>notes"]);
+  assert.deepEqual(await firstHit.locator("mark").allTextContents(), ["Refund", "refund"]);
+  await firstHit.locator("summary").click();
+  await firstHit.locator(".commit").waitFor();
+  assert.deepEqual(await firstHit.locator(".document-text").allTextContents(), [
+    "subject Refund please",
+    "<b>notes refund approved",
+  ]);
 
-await page.getByLabel("<b>notes ×1").uncheck();
-await waitForResults(page);
-assert.deepEqual(await listHitIds(page, "keyword"), ["public"]);
-assert.deepEqual(await listHitIds(page, "hybrid"), ["public"]);
-assert.match(await page.locator("#vector-lane").innerText(), /covers all fields/);
-assert.doesNotMatch((await page.locator("#results").textContent()) ?? "", /approved/);
+  await page.getByLabel("<b>notes ×1").uncheck();
+  await waitForResults(page);
+  assert.deepEqual(await listHitIds(page, "keyword"), ["public"]);
+  assert.deepEqual(await listHitIds(page, "hybrid"), ["public"]);
+  assert.match(await page.locator("#vector-lane").innerText(), /covers all fields/);
+  assert.doesNotMatch((await page.locator("#results").textContent()) ?? "", /approved/);
 
-await page.getByLabel("subject ×3").uncheck();
-await waitForResults(page);
-assert.match(await page.locator("#keyword-lane").innerText(), /Select a field/);
+  await page.getByLabel("subject ×3").uncheck();
+  await waitForResults(page);
+  assert.match(await page.locator("#keyword-lane").innerText(), /Select a field/);
 });
 
 test("a page of another origin can neither write nor read", async (context) => {

@@ -76,20 +76,25 @@ function renderLaneRank(hit, lane) {
 /** @param {Hit} hit */
 function renderSnippet(hit) {
   const highlights = hit.highlights ?? [];
-const snippets = highlights.length > 0
- ? highlights.map((highlight) => [...renderFieldName(highlight.field), ...renderHighlight(highlight)])
- : listTexts(hit).map(([field, text]) => [...renderFieldName(field), text.slice(0, 4 * SNIPPET_LENGTH)]);
-return snippets.flatMap((parts, index) => (index === 0 ? parts : [createElement("br", ""), ...parts]));
+  const snippets =
+    highlights.length > 0
+      ? highlights.map((highlight) => [...renderFieldName(highlight.field), ...renderHighlight(highlight)])
+      : listTexts(hit).map(([field, text]) => [...renderFieldName(field), text.slice(0, 4 * SNIPPET_LENGTH)]);
+  return snippets.flatMap((parts, index) => (index === 0 ? parts : [createElement("br", ""), ...parts]));
 }
 
 /**
  * Returns plain text as one field with an empty name.
  * @param {Hit} hit
  */
-function listTexts(hit) { return Object.entries(hit.texts ?? { "": hit.text ?? "" }); }
+function listTexts(hit) {
+  return Object.entries(hit.texts ?? { "": hit.text ?? "" });
+}
 
 /** @param {string | undefined} field */
-function renderFieldName(field) { return field ? [createElement("bdi", "field-name", field), " "] : []; }
+function renderFieldName(field) {
+  return field ? [createElement("bdi", "field-name", field), " "] : [];
+}
 
 /**
  * Offsets count code points from the start of the text or field.
@@ -115,9 +120,12 @@ function renderDocument(hit) {
     createElement("dt", "", name),
     typeof value === "string" ? createElement("dd", "string", value) : createElement("dd", "", JSON.stringify(value)),
   ]);
-  const texts = listTexts(hit).map(([field, text]) => createElement("p", "document-text", ...renderFieldName(field), text));
-[...texts, ...fields].forEach((element) => (element.dir = "auto"));
-  return [...texts,
+  const texts = listTexts(hit).map(([field, text]) =>
+    createElement("p", "document-text", ...renderFieldName(field), text),
+  );
+  [...texts, ...fields].forEach((element) => (element.dir = "auto"));
+  return [
+    ...texts,
     createElement("dl", "attributes", ...fields),
     createElement("p", "commit", `Committed ${formatDateTime(hit.commit_ts)}`),
   ];

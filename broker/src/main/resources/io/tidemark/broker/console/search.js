@@ -39,7 +39,9 @@ export function startSearchForm() {
   }
   window.addEventListener("pagehide", () => {
     collectionInput.value = getCollectionName();
-    const states = [...form.querySelectorAll("input")].filter(({ id }) => id).map(({ id, value, checked }) => [id, { value, checked }]);
+    const states = [...form.querySelectorAll("input")]
+      .filter(({ id }) => id)
+      .map(({ id, value, checked }) => [id, { value, checked }]);
     sessionStorage.setItem(FORM_ITEM, JSON.stringify(states));
   });
   form.addEventListener("submit", (event) => {
@@ -153,7 +155,7 @@ async function runSearch(signal, outdatedModes) {
   }
   updateTimeline({ createdTs: collection.created_ts, latestTs: collection.snapshot_ts });
   showTextFields(collection);
-getElement("#vector-row", HTMLElement).hidden = !collection.vector_dimensions;
+  getElement("#vector-row", HTMLElement).hidden = !collection.vector_dimensions;
   getInput("vector").placeholder = `A JSON array of ${collection.vector_dimensions} numbers`;
   const ignored = Object.entries(KEYWORD_OPTIONS).flatMap(([id, label]) => (getInput(id).checked ? [label] : []));
   getElement("#ignored-options", HTMLElement).textContent = ignored.length > 0 ? `Ignores: ${ignored.join(", ")}` : "";
@@ -161,9 +163,11 @@ getElement("#vector-row", HTMLElement).hidden = !collection.vector_dimensions;
     return "Type a query.";
   }
 
-  if (listSearchFields()?.length === 0) { return "Select a field to search."; }
+  if (listSearchFields()?.length === 0) {
+    return "Select a field to search.";
+  }
 
-let snapshotTs = getSelectedTs() ?? collection.snapshot_ts;
+  let snapshotTs = getSelectedTs() ?? collection.snapshot_ts;
   /** @type {string[]} */
   const unknownFields = [];
   const searchMode = async (/** @type {Mode} */ mode) => {
@@ -186,11 +190,11 @@ let snapshotTs = getSelectedTs() ?? collection.snapshot_ts;
   const searches = [];
   for (const mode of /** @type {Mode[]} */ (["vector", "keyword", "hybrid"])) {
     if (mode === "vector" && listSearchFields() && !collection.vector_dimensions) {
-outdatedModes.delete(mode);
-showOutcome(mode, "The built-in embedding covers all fields, so this search does not use it.");
-continue;
-}
-// Without a snapshot, the first mode that succeeds fixes it.
+      outdatedModes.delete(mode);
+      showOutcome(mode, "The built-in embedding covers all fields, so this search does not use it.");
+      continue;
+    }
+    // Without a snapshot, the first mode that succeeds fixes it.
     searches.push(snapshotTs === undefined ? await searchMode(mode) : searchMode(mode));
   }
   return Promise.all(searches);
@@ -214,22 +218,24 @@ async function describeCollection(name) {
  * @param {Collection} collection
  */
 function showTextFields({ name, created_ts, text_fields }) {
-const collectionKey = `${created_ts} ${name}`;
-if (searchFields.dataset.collection !== collectionKey) {
-searchFields.dataset.collection = collectionKey;
-searchFields.hidden = !text_fields;
-searchFields.replaceChildren(...Object.entries(text_fields ?? {}).map(([field, weight]) => {
-const checkbox = Object.assign(createElement("input", ""), { type: "checkbox", value: field, checked: true });
-return createElement("label", "", checkbox, createElement("bdi", "", field), ` ×${weight}`);
-}));
-}
+  const collectionKey = `${created_ts} ${name}`;
+  if (searchFields.dataset.collection !== collectionKey) {
+    searchFields.dataset.collection = collectionKey;
+    searchFields.hidden = !text_fields;
+    searchFields.replaceChildren(
+      ...Object.entries(text_fields ?? {}).map(([field, weight]) => {
+        const checkbox = Object.assign(createElement("input", ""), { type: "checkbox", value: field, checked: true });
+        return createElement("label", "", checkbox, createElement("bdi", "", field), ` ×${weight}`);
+      }),
+    );
+  }
 }
 
 /** Returns undefined if every field is selected. */
 function listSearchFields() {
-const checkboxes = [...searchFields.querySelectorAll("input")];
-const names = checkboxes.filter(({ checked }) => checked).map(({ value }) => value);
-return names.length === checkboxes.length ? undefined : names;
+  const checkboxes = [...searchFields.querySelectorAll("input")];
+  const names = checkboxes.filter(({ checked }) => checked).map(({ value }) => value);
+  return names.length === checkboxes.length ? undefined : names;
 }
 
 /** @param {string[]} fields */
@@ -251,7 +257,7 @@ function formatRequest(mode, collection, snapshotTs) {
     snapshot_ts: snapshotTs,
     query: getInput("query").value,
     search_fields: listSearchFields(),
-exact: getInput("exact").checked,
+    exact: getInput("exact").checked,
     highlight: { snippet_count: 1, snippet_length: SNIPPET_LENGTH },
     timeout_ms: SEARCH_TIMEOUT_MS,
     ...(mode !== "vector" && {

@@ -158,7 +158,12 @@ class BackupTest {
     private static Map<String, CollectionSettings> createUnusualCollections() {
         CollectionSettings small = CollectionSettings.DEFAULT.withPartitions(1);
         Map<String, CollectionSettings> settingsByName = new HashMap<>(Map.of(
-                "empty", small.withVersionUnit(VersionUnit.MICROSECONDS), "vectors", small.withVectorDimensions(2)));
+                "empty",
+                small.withVersionUnit(VersionUnit.MICROSECONDS),
+                "vectors",
+                small.withVectorDimensions(2),
+                "fields",
+                small.withTextFields(Map.of("subject", 3, "Grüße", 1))));
         settingsByName.forEach(client::createCollection);
         client.write(
                 "vectors",

@@ -28,6 +28,7 @@ import java.util.regex.Pattern;
  * @param readersPerMerger a query with more readers is divided between the brokers
  * @param maxDeltaRowCount the delta size at which a partition refuses writes
  * @param minFreeDiskBytes the free space below which a disk is low; 0 to derive it from the disk's size
+ * @param indexMemoryBytes each node's budget for the loaded blocks of index files; 0 to derive it from the machine's memory
  * @param backupLocation a backup that repairs may read, or an empty string
  */
 public record Settings(
@@ -45,6 +46,7 @@ public record Settings(
         int readersPerMerger,
         int maxDeltaRowCount,
         long minFreeDiskBytes,
+        long indexMemoryBytes,
         String backupLocation) {
     /** The log completes a copy of the store that is at most {@code log_retention} less two of these old. */
     public static final Duration STORE_COPY_MARGIN = Duration.ofMinutes(1);
@@ -74,6 +76,7 @@ public record Settings(
             Map.entry("readers_per_merger", "16"),
             Map.entry("max_delta_row_count", "50000000"),
             Map.entry("min_free_disk_mib", "auto"),
+            Map.entry("index_memory_mib", "auto"),
             Map.entry("backup_location", ""));
 
     /** Throws {@link IllegalArgumentException} for an unknown key or a malformed value. */
@@ -99,7 +102,8 @@ public record Settings(
                 getCount(values, "initial_log_node_count"),
                 getCount(values, "readers_per_merger"),
                 getCount(values, "max_delta_row_count"),
-                "auto".equals(values.get("min_free_disk_mib")) ? 0 : (long) getCount(values, "min_free_disk_mib") << 20,
+                getBytesOrAuto(values, "min_free_disk_mib"),
+                getBytesOrAuto(values, "index_memory_mib"),
                 getLocation(values, "backup_location"));
     }
 
@@ -201,6 +205,11 @@ public record Settings(
                     key + " must be s3://BUCKET/PREFIX or a directory, but is '" + text + "'");
         }
         return text;
+    }
+
+    /** Converts mebibytes to bytes, and {@code auto} to 0. */
+    private static long getBytesOrAuto(Map<String, String> values, String key) {
+        return "auto".equals(values.get(key)) ? 0 : (long) getCount(values, key) << 20;
     }
 
     private static int getCount(Map<String, String> values, String key) {

@@ -13,7 +13,6 @@ import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.StoredDocuments;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.facet.FieldTypeFinder;
-import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.keyword.KeywordComponent;
 import io.tidemark.index.keyword.KeywordSearch;
 import io.tidemark.index.partition.PartitionIndex;
@@ -79,7 +78,7 @@ public final class CallExecutor {
                                 + response.getCandidates().size());
                         call.complete(response.addAllFieldTypes(fieldTypes).build());
                     }
-                } catch (RuntimeException | InternalError e) {
+                } catch (RuntimeException e) {
                     failCall(call, e);
                 }
             }
@@ -215,7 +214,7 @@ public final class CallExecutor {
                     () -> calls.stream().anyMatch(VectorCall::isAbandonedWithFilter),
                     () -> VectorSearch.searchBatch(
                             calls.stream().map(VectorCall::query).toList()));
-        } catch (RuntimeException | InternalError e) {
+        } catch (RuntimeException e) {
             if (calls.size() == 1) {
                 failCall(calls.getFirst().call(), e);
             } else {
@@ -251,13 +250,6 @@ public final class CallExecutor {
     private static void failCall(Call call, Throwable failure) {
         if (failure instanceof TidemarkException refusal) {
             call.fail(refusal.getCode(), String.valueOf(refusal.getMessage()));
-        } else if (failure instanceof InternalError) {
-            LOG.error(
-                    "A call of kind {} cannot read a mapped file",
-                    call.getRequest().getKindCase(),
-                    failure);
-            BlockVerifier.detectTruncatedFiles();
-            call.fail(ErrorCode.UNAVAILABLE, "The reader cannot read a local file: " + failure.getMessage());
         } else {
             LOG.error("A call of kind {} failed", call.getRequest().getKindCase(), failure);
             call.fail(ErrorCode.INTERNAL, "The reader failed: " + failure);

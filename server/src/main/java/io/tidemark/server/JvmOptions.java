@@ -30,6 +30,9 @@ public record JvmOptions(Set<Role> roles, int coreCount, long memoryMebibytes, b
     /** With 8 MiB regions, a smaller heap runs out of memory on the largest writes. */
     private static final long MIN_LARGE_REGION_HEAP_MEBIBYTES = 896;
 
+    private static final long JVM_OVERHEAD_MEBIBYTES = 512;
+    private static final long MIN_INDEX_MEBIBYTES = 64;
+
     /** Respects a container's limits and the CPU affinity. */
     public static JvmOptions forThisMachine(Set<Role> roles, boolean isMachineShared) {
         long memoryBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
@@ -47,7 +50,15 @@ public record JvmOptions(Set<Role> roles, int coreCount, long memoryMebibytes, b
         return options;
     }
 
-    /** The page cache needs the rest of the memory for segments. */
+    /** Returns the default of {@code index_memory_mib} for a node whose heap can grow to {@code heapMebibytes}. */
+    public long computeIndexMebibytes(long heapMebibytes) {
+        long freeMebibytes = memoryMebibytes - heapMebibytes - JVM_OVERHEAD_MEBIBYTES;
+        // An indexer reads most blocks once, and its merges need native memory of their own.
+        long mebibytes = isReader() && !roles.contains(Role.INDEXER) ? freeMebibytes * 2 / 3 : freeMebibytes / 3;
+        return Math.max(MIN_INDEX_MEBIBYTES, isMachineShared ? Math.min(mebibytes, memoryMebibytes / 20) : mebibytes);
+    }
+
+    /** Segments need the rest of the memory. */
     public long computeMaxHeapMebibytes() {
         boolean isIndexer = roles.contains(Role.INDEXER);
         if (isMachineShared) {

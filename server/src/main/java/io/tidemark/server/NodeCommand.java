@@ -157,7 +157,7 @@ public final class NodeCommand implements Callable<Integer> {
     /** @param cacheWriters the roles that store documents in caches */
     private record RunningRoles(RemoteControllerClient controller, List<AutoCloseable> cacheWriters) {}
 
-    private static RunningRoles startRoles(NodeContext context) throws Exception {
+    private RunningRoles startRoles(NodeContext context) throws Exception {
         Set<Role> roles = context.getConfig().roles();
         UnusedLogFiles.checkAbsent(context.getConfig().dataDirectory(), roles);
         ClusterHandshake handshake = ClusterHandshake.chooseCluster(context);
@@ -169,6 +169,7 @@ public final class NodeCommand implements Callable<Integer> {
         }
         RemoteControllerClient controller = RemoteControllerClient.connect(context);
         controller.addReportContributor(raftHost::addReports);
+        IndexMemory.configureBudget(context.getConfig(), sharesCores, controller);
         handshake.confirmCluster(controller);
         RollbackGuard rollbackGuard = new RollbackGuard(context.getConfig(), controller);
         rollbackGuard.awaitCurrentControllers(STORE_CHECK_TIMEOUT);

@@ -11,6 +11,7 @@ import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.GroupStatus;
+import io.tidemark.api.proto.IndexMemoryReport;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.ReaderStageTotals;
 import io.tidemark.broker.catalog.Futures;
@@ -114,6 +115,9 @@ final class ClusterMetrics {
                     .getReaderStagesMap()
                     .forEach(
                             (stage, totals) -> addReaderStage(Tags.of("node", info.getName(), "stage", stage), totals));
+            if (node.getReport().hasIndexMemory()) {
+                addIndexMemory(samples, info.getName(), node.getReport().getIndexMemory());
+            }
             if (!status.getTopology().getDrainingNodesList().contains(info.getName())) {
                 samples.addValue(
                         "tidemark.node.up",
@@ -131,6 +135,13 @@ final class ClusterMetrics {
         addReaderCounter("tidemark.reader.calls", tags, (double) totals.getCallCount());
         addReaderCounter("tidemark.reader.wait.seconds", tags, totals.getWaitNanos() / 1e9);
         addReaderCounter("tidemark.reader.busy.seconds", tags, totals.getBusyNanos() / 1e9);
+    }
+
+    private void addIndexMemory(Samples samples, String nodeName, IndexMemoryReport memory) {
+        samples.addValue("tidemark.index.budget.bytes", memory.getBudgetBytes(), "node", nodeName);
+        samples.addValue("tidemark.index.resident.bytes", memory.getResidentBytes(), "node", nodeName);
+        addReaderCounter("tidemark.index.loaded.bytes", Tags.of("node", nodeName), (double) memory.getLoadedBytes());
+        addReaderCounter("tidemark.index.evicted.bytes", Tags.of("node", nodeName), (double) memory.getEvictedBytes());
     }
 
     private void addReaderCounter(String name, Tags tags, double total) {

@@ -1,6 +1,7 @@
 package io.tidemark.index.attribute;
 
 import io.tidemark.index.io.PackedColumn;
+import io.tidemark.index.io.ProtectedRead;
 import io.tidemark.index.memory.Prefetcher;
 import org.apache.lucene.util.FixedBitSet;
 
@@ -109,11 +110,13 @@ public final class FieldPostings {
         int bitCount = bits.length();
         int firstBit = shape.firstRow() - startRow;
         int length = Math.toIntExact(slice.getListLength());
-        long address = lists.getRangeAddress(slice.listStart(), length);
-        for (int i = 0; i < length; i++) {
-            int bit = firstBit + lists.getUncheckedInt(address, i);
-            if (Integer.compareUnsigned(bit, bitCount) < 0) {
-                words[bit >>> 6] |= 1L << bit;
+        try (var _ = ProtectedRead.beginRead()) {
+            long address = lists.getRangeAddress(slice.listStart(), length);
+            for (int i = 0; i < length; i++) {
+                int bit = firstBit + lists.getUncheckedInt(address, i);
+                if (Integer.compareUnsigned(bit, bitCount) < 0) {
+                    words[bit >>> 6] |= 1L << bit;
+                }
             }
         }
         int startOffset = shape.clampOffset(startRow);
@@ -142,14 +145,16 @@ public final class FieldPostings {
         int firstRow = shape.firstRow();
         for (long index = slice.listStart(); index < slice.listEnd() && batch.reserveSpace(); ) {
             int length = (int) Math.min(slice.listEnd() - index, RowBatch.CAPACITY - batch.count);
-            long address = lists.getRangeAddress(index, length);
-            int count = batch.count;
-            for (int i = 0; i < length; i++) {
-                int row = firstRow + lists.getUncheckedInt(address, i);
-                batch.rows[count] = row;
-                count += (~(row - startRow) & (row - endRow)) >>> 31;
+            try (var _ = ProtectedRead.beginRead()) {
+                long address = lists.getRangeAddress(index, length);
+                int count = batch.count;
+                for (int i = 0; i < length; i++) {
+                    int row = firstRow + lists.getUncheckedInt(address, i);
+                    batch.rows[count] = row;
+                    count += (~(row - startRow) & (row - endRow)) >>> 31;
+                }
+                batch.count = count;
             }
-            batch.count = count;
             index += length;
         }
         int startOffset = shape.clampOffset(startRow);
@@ -166,11 +171,13 @@ public final class FieldPostings {
         int startRow = shape.firstRow() + Long.SIZE * firstWord;
         Slice window = narrowSlice(slice, startRow, startRow + Long.SIZE * words.length);
         int length = (int) window.getListLength();
-        long address = lists.getRangeAddress(window.listStart(), length);
         int count = 0;
-        for (int i = 0; i < length; i++) {
-            int offset = lists.getUncheckedInt(address, i);
-            count += (int) (words[(offset >>> 6) - firstWord] >>> offset) & 1;
+        try (var _ = ProtectedRead.beginRead()) {
+            long address = lists.getRangeAddress(window.listStart(), length);
+            for (int i = 0; i < length; i++) {
+                int offset = lists.getUncheckedInt(address, i);
+                count += (int) (words[(offset >>> 6) - firstWord] >>> offset) & 1;
+            }
         }
         for (long bitmap = slice.firstBitmap(); bitmap < slice.endBitmap(); bitmap++) {
             for (int index = 0; index < words.length; index++) {

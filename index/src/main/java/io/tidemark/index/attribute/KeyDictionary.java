@@ -1,10 +1,11 @@
 package io.tidemark.index.attribute;
 
-import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.memory.Prefetcher;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.NumericUtils;
@@ -71,7 +72,7 @@ public sealed interface KeyDictionary {
     }
 
     /** @param buckets a linear-probing table of ordinals plus one, in which 0 is an empty bucket */
-    record Strings(BlockVerifier verifier, MemorySegment bytes, PackedColumn offsets, UnsignedColumn buckets)
+    record Strings(MemoryReader memoryReader, MemorySegment bytes, PackedColumn offsets, UnsignedColumn buckets)
             implements KeyDictionary {
         /** A key that finds this many buckets occupied is left to a binary search, so colliding keys cannot slow a merge. */
         public static final int MAX_PROBE_COUNT = 16;
@@ -80,7 +81,7 @@ public sealed interface KeyDictionary {
             MemorySegment bytes = reader.readPart();
             PackedColumn offsets = reader.readPackedColumn();
             return new Strings(
-                    BlockVerifier.forMemory(bytes),
+                    MemoryReader.forMemory(bytes),
                     bytes,
                     offsets,
                     reader.readColumn(UnsignedColumn.computeWidthBytes(offsets.size() - 1)));
@@ -134,15 +135,13 @@ public sealed interface KeyDictionary {
         }
 
         private int compareKey(int ordinal, byte[] key) {
-            long start = offsets.getLong(ordinal);
-            long end = offsets.getLong(ordinal + 1);
-            verifier.verifyRange(bytes, start, end - start);
-            return Columns.compareBytes(bytes, start, end, key);
+            return Arrays.compareUnsigned(
+                    memoryReader.copyRange(bytes, offsets.getLong(ordinal), offsets.getLong(ordinal + 1)), key);
         }
 
         @Override
         public void copyKey(int ordinal, BytesRefBuilder destination) {
-            verifier.copyRange(bytes, offsets.getLong(ordinal), offsets.getLong(ordinal + 1), destination);
+            memoryReader.copyRange(bytes, offsets.getLong(ordinal), offsets.getLong(ordinal + 1), destination);
         }
     }
 }

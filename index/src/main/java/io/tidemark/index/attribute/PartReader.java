@@ -1,6 +1,6 @@
 package io.tidemark.index.attribute;
 
-import io.tidemark.index.io.BlockVerifier;
+import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.MemorySegment;
 import org.apache.lucene.store.ByteArrayDataInput;
@@ -14,9 +14,9 @@ public final class PartReader {
     public PartReader(MemorySegment data) {
         this.data = data;
         long end = data.byteSize() - 1;
-        BlockVerifier verifier = BlockVerifier.forMemory(data);
-        int length = Byte.toUnsignedInt(verifier.copyRange(data, end, end + 1)[0]);
-        trailer = new ByteArrayDataInput(verifier.copyRange(data, end - length, end));
+        MemoryReader memoryReader = MemoryReader.forMemory(data);
+        int length = Byte.toUnsignedInt(memoryReader.copyRange(data, end, end + 1)[0]);
+        trailer = new ByteArrayDataInput(memoryReader.copyRange(data, end - length, end));
     }
 
     long readLong() {

@@ -1,7 +1,8 @@
 package io.tidemark.index.attribute;
 
-import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.MemoryReader;
+import io.tidemark.index.io.ProtectedRead;
 import io.tidemark.index.memory.Prefetcher;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -27,7 +28,7 @@ public final class UnsignedColumn {
     private static final int COPY_BUFFER_BYTES = 1 << 14;
 
     private final MemorySegment data;
-    private final BlockVerifier verifier;
+    private final MemoryReader memoryReader;
     private final long address;
     private final long size;
     private final int widthBytes;
@@ -39,7 +40,7 @@ public final class UnsignedColumn {
             throw new IllegalArgumentException("Cannot open a column of " + size + " numbers in " + memory);
         }
         data = memory.asSlice(0, Math.multiplyExact(size, widthBytes) + PADDING_BYTES);
-        verifier = BlockVerifier.forMemory(data);
+        memoryReader = MemoryReader.forMemory(data);
         address = data.address();
         this.size = size;
         this.widthBytes = widthBytes;
@@ -72,9 +73,7 @@ public final class UnsignedColumn {
 
     /** Returns a number with the following bytes above it. */
     public long getWord(long index) {
-        long wordAddress = getAddress(index);
-        verifier.verifyRange(data, index * widthBytes, Long.BYTES);
-        return MEMORY.get(Columns.LONG, wordAddress);
+        return memoryReader.readLong(data, Objects.checkIndex(index, size) * widthBytes);
     }
 
     long getLong(long index) {
@@ -127,10 +126,10 @@ public final class UnsignedColumn {
         return (address + Objects.checkIndex(index, size) * widthBytes) & ADDRESS_MASK;
     }
 
-    /** Returns the address in {@link #MEMORY} of {@code count} numbers from {@code index}. */
+    /** Returns the address in {@link #MEMORY} of {@code count} numbers from {@code index}, for the thread's {@link ProtectedRead}. */
     public long getRangeAddress(long index, long count) {
         long offset = Objects.checkFromIndexSize(index, count, size) * widthBytes;
-        verifier.verifyRange(data, offset, count * widthBytes + PADDING_BYTES);
+        memoryReader.loadRange(data, offset, count * widthBytes + PADDING_BYTES);
         return address + offset;
     }
 
@@ -154,8 +153,10 @@ public final class UnsignedColumn {
 
     /** Copies {@code count} numbers of 8 bytes from {@code index}. */
     void copyLongs(long index, long[] destination, int count) {
-        verifier.verifyRange(data, index * Long.BYTES, (long) count * Long.BYTES);
-        MemorySegment.copy(data, Columns.LONG, index * Long.BYTES, destination, 0, count);
+        try (var _ = ProtectedRead.beginRead()) {
+            memoryReader.loadRange(data, index * Long.BYTES, (long) count * Long.BYTES);
+            MemorySegment.copy(data, Columns.LONG, index * Long.BYTES, destination, 0, count);
+        }
     }
 
     void writeTo(IndexOutput output) throws IOException {
@@ -163,7 +164,7 @@ public final class UnsignedColumn {
         byte[] buffer = new byte[(int) Math.min(COPY_BUFFER_BYTES, sizeBytes)];
         for (long offset = 0; offset < sizeBytes; offset += buffer.length) {
             int length = (int) Math.min(buffer.length, sizeBytes - offset);
-            verifier.copyBytes(data, offset, buffer, length);
+            memoryReader.copyBytes(data, offset, buffer, length);
             output.writeBytes(buffer, length);
         }
     }

@@ -5,7 +5,6 @@ import io.tidemark.api.proto.FieldProbe;
 import io.tidemark.index.attribute.AttributeTerms;
 import io.tidemark.index.attribute.FieldIndex;
 import io.tidemark.index.filter.AttributeIndex;
-import io.tidemark.index.io.VerifiedRead;
 import io.tidemark.index.spi.Rows;
 import java.util.function.IntPredicate;
 
@@ -19,12 +18,10 @@ import java.util.function.IntPredicate;
 public record FieldTypeFinder(Iterable<Rows> sources, long collectionId, long snapshotTs, Runnable deadlineCheck) {
     /** Returns one of the field's {@link AttributeTypes}, an expected one if possible, or {@code NONE}. */
     public int findType(FieldProbe probe) {
-        return VerifiedRead.runRead(() -> {
-            int type = findAnyType(probe.getField(), probe.getExpectedTypes());
-            return type != AttributeTypes.NONE
-                    ? type
-                    : findAnyType(probe.getField(), AttributeTypes.ALL & ~probe.getExpectedTypes());
-        });
+        int type = findAnyType(probe.getField(), probe.getExpectedTypes());
+        return type != AttributeTypes.NONE
+                ? type
+                : findAnyType(probe.getField(), AttributeTypes.ALL & ~probe.getExpectedTypes());
     }
 
     private int findAnyType(String field, int types) {

@@ -7,6 +7,7 @@ import io.tidemark.index.attribute.FieldShape;
 import io.tidemark.index.attribute.RowBatch;
 import io.tidemark.index.attribute.UnsignedColumn;
 import io.tidemark.index.attribute.ValueStarts;
+import io.tidemark.index.io.ProtectedRead;
 import io.tidemark.index.spi.RowSet;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
@@ -126,20 +127,22 @@ public final class OrdinalCounter {
         copiedOrdinals = ArrayUtil.growNoCopy(copiedOrdinals, MAX_COPIED_BYTES * (count + 1));
         byte[] bytes = copiedOrdinals;
         int length = 0;
-        for (int i = 0; i < count; i++) {
-            long word = starts.lowBytes().getWord(slots[i]);
-            int valueCount = starts.decodeCount(word);
-            long address = ordinals.getRangeAddress(starts.decodeStart(slots[i], word), valueCount);
-            if ((long) valueCount * widthBytes > MAX_COPIED_BYTES) {
-                countLongArray(address, valueCount);
-                continue;
+        try (var _ = ProtectedRead.beginRead()) {
+            for (int i = 0; i < count; i++) {
+                long word = starts.lowBytes().getWord(slots[i]);
+                int valueCount = starts.decodeCount(word);
+                long address = ordinals.getRangeAddress(starts.decodeStart(slots[i], word), valueCount);
+                if ((long) valueCount * widthBytes > MAX_COPIED_BYTES) {
+                    countLongArray(address, valueCount);
+                    continue;
+                }
+                int offset = 0;
+                do {
+                    BitUtil.VH_LE_LONG.set(bytes, length + offset, UnsignedColumn.readWord(address + offset));
+                    offset += Long.BYTES;
+                } while (offset < valueCount * widthBytes);
+                length += valueCount * widthBytes;
             }
-            int offset = 0;
-            do {
-                BitUtil.VH_LE_LONG.set(bytes, length + offset, UnsignedColumn.readWord(address + offset));
-                offset += Long.BYTES;
-            } while (offset < valueCount * widthBytes);
-            length += valueCount * widthBytes;
         }
         int mask = -1 >>> (Integer.SIZE - Byte.SIZE * widthBytes);
         for (int i = 0, valueCount = length / widthBytes; i < valueCount; i++) {

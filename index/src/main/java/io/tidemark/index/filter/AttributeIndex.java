@@ -7,7 +7,6 @@ import io.tidemark.index.attribute.KeyDictionary;
 import io.tidemark.index.attribute.PartReader;
 import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.io.PackedColumn;
-import io.tidemark.index.io.VerifiedRead;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,7 +94,7 @@ public final class AttributeIndex {
         }
         OpenField entry = openFields[ordinal % MAX_OPEN_FIELD_COUNT];
         if (entry == null || entry.ordinal() != ordinal) {
-            entry = new OpenField(ordinal, VerifiedRead.runRead(() -> openField(ordinal, bytes)));
+            entry = new OpenField(ordinal, openField(ordinal, bytes));
             openFields[ordinal % MAX_OPEN_FIELD_COUNT] = entry;
         }
         return entry.field();

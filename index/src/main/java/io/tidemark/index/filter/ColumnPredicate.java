@@ -10,6 +10,7 @@ import io.tidemark.index.attribute.RangeKernels;
 import io.tidemark.index.attribute.RangeKernels.ByteRange;
 import io.tidemark.index.attribute.RowBatch;
 import io.tidemark.index.attribute.UnsignedColumn;
+import io.tidemark.index.io.ProtectedRead;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -137,8 +138,11 @@ final class ColumnPredicate {
                 ((ordinals.firstOrdinal - 1) >> shift) + 1,
                 ordinals.endOrdinal == column.missingOrdinal ? outerEnd : ordinals.endOrdinal >> shift);
         edges = ArrayUtil.growNoCopy(edges, 2 * (endWord - startWord));
-        long address = sketch.getRangeAddress(alignedStart, alignedEnd - alignedStart);
-        int edgeEnd = RangeKernels.addBytes(address, inner, outer, bits.getBits(), startWord, endWord, edges);
+        int edgeEnd;
+        try (var _ = ProtectedRead.beginRead()) {
+            long address = sketch.getRangeAddress(alignedStart, alignedEnd - alignedStart);
+            edgeEnd = RangeKernels.addBytes(address, inner, outer, bits.getBits(), startWord, endWord, edges);
+        }
         for (int i = 0; i < edgeEnd && undecided.reserveSpace(); i += 2) {
             undecided.addWord(Long.SIZE * (int) edges[i + 1] - firstBit, edges[i]);
         }

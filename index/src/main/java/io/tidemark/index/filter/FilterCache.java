@@ -3,7 +3,6 @@ package io.tidemark.index.filter;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
-import io.tidemark.index.io.VerifiedRead;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +55,7 @@ final class FilterCache {
     /** Resets the key's test count, so that evicted matches are rebuilt only after as many tests again. */
     static void putMatches(@Nullable Key key, PositionSet matches) {
         if (key != null) {
-            VerifiedRead.runAfterVerification(() -> MATCHES.put(key, matches));
+            MATCHES.put(key, matches);
             TEST_COUNTS.invalidate(key);
         }
     }

@@ -7,28 +7,33 @@ import java.util.zip.CRC32C;
 
 /** The CRC-32C of each block of a file, computed in the pass that verifies the whole file. Not thread-safe. */
 public final class BlockChecksums {
-    final int blockBits;
+    /** A block is one page. The property selects a smaller one, with which tests expose a read of bytes that were not loaded. */
+    static final int BLOCK_BITS =
+            Integer.getInteger("tidemark.blockBits", Integer.numberOfTrailingZeros(AnonymousMemory.PAGE_BYTES));
+
+    static final int BLOCK_BYTES = 1 << BLOCK_BITS;
+
+    final long fileSizeBytes;
     final MemorySegment values;
 
     private final CRC32C checksum = new CRC32C();
     private long position;
 
-    /** @param blockBits the base-2 logarithm of the block size */
-    public BlockChecksums(long fileSizeBytes, int blockBits, Arena arena) {
-        this.blockBits = blockBits;
-        values = arena.allocate(Columns.INT, Math.ceilDiv(fileSizeBytes, 1L << blockBits));
+    public BlockChecksums(long fileSizeBytes, Arena arena) {
+        this.fileSizeBytes = fileSizeBytes;
+        values = arena.allocate(Columns.INT, Math.ceilDiv(fileSizeBytes, BLOCK_BYTES));
     }
 
     /** Adds the file's next bytes, and leaves the position of {@code chunk} unchanged. */
     public void addChunk(ByteBuffer chunk) {
         for (int start = chunk.position(), length; start < chunk.limit(); start += length) {
-            int blockOffset = (int) position & ((1 << blockBits) - 1);
+            int blockOffset = (int) position & (BLOCK_BYTES - 1);
             if (blockOffset == 0) {
                 checksum.reset();
             }
-            length = Math.min(chunk.limit() - start, (1 << blockBits) - blockOffset);
+            length = Math.min(chunk.limit() - start, BLOCK_BYTES - blockOffset);
             checksum.update(chunk.slice(start, length));
-            values.setAtIndex(Columns.INT, position >>> blockBits, (int) checksum.getValue());
+            values.setAtIndex(Columns.INT, position >>> BLOCK_BITS, (int) checksum.getValue());
             position += length;
         }
     }

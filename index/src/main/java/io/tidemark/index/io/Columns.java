@@ -54,19 +54,6 @@ public final class Columns {
         return UnsafeByteOperations.unsafeWrap(copyBytes(data, start, end));
     }
 
-    /** Compares bytes [start, end) of {@code data} with {@code other}, unsigned. */
-    public static int compareBytes(MemorySegment data, long start, long end, byte[] other) {
-        int length = (int) (end - start);
-        int commonLength = Math.min(length, other.length);
-        for (int index = 0; index < commonLength; index++) {
-            int order = Byte.compareUnsigned(data.get(ValueLayout.JAVA_BYTE, start + index), other[index]);
-            if (order != 0) {
-                return order;
-            }
-        }
-        return length - other.length;
-    }
-
     /** Returns the first index in [start, end) that satisfies a monotonic {@code predicate}, or {@code end}. */
     public static int findFirst(int start, int end, IntPredicate predicate) {
         int low = start;

@@ -7,11 +7,6 @@ import io.tidemark.api.TidemarkException;
 public final class DamagedBlockException extends TidemarkException {
     private static final long serialVersionUID = 1;
 
-    /** For a file that was written during a read, although no block is known to differ. */
-    DamagedBlockException(String fileName) {
-        super(ErrorCode.UNAVAILABLE, "The local copy of " + fileName + " was modified while it was open");
-    }
-
     DamagedBlockException(String fileName, long offset) {
         super(ErrorCode.UNAVAILABLE, "The local copy of " + fileName + " is damaged in the block at offset " + offset);
     }

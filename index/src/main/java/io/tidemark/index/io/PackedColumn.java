@@ -8,7 +8,7 @@ import org.apache.lucene.util.BitUtil;
 
 /**
  * Longs stored as their distances from a straight line, in 0 to 8 bytes each. The identity and a constant take no space,
- * and a read is one load after its {@linkplain BlockVerifier verification}.
+ * and a read is one load through a {@link MemoryReader}.
  */
 public final class PackedColumn {
     /** The base and the slope as longs, then the size and the width as ints. */
@@ -18,22 +18,20 @@ public final class PackedColumn {
     private static final int BUFFER_BYTES = 4096;
 
     private final MemorySegment data;
-    private final BlockVerifier verifier;
-    private final boolean readsInPlace;
+    private final MemoryReader memoryReader;
     private final long base;
     private final long slope;
     private final int size;
     private final int widthBytes;
     private final long mask;
 
-    private PackedColumn(MemorySegment column, boolean readsInPlace) {
-        this.readsInPlace = readsInPlace;
-        verifier = BlockVerifier.forMemory(column);
+    private PackedColumn(MemorySegment column) {
+        memoryReader = MemoryReader.forMemory(column);
         data = column.asSlice(HEADER_BYTES);
-        base = verifier.readLong(column, 0);
-        slope = verifier.readLong(column, Long.BYTES);
-        size = verifier.readInt(column, 2 * Long.BYTES);
-        widthBytes = verifier.readInt(column, 2 * Long.BYTES + Integer.BYTES);
+        base = memoryReader.readLong(column, 0);
+        slope = memoryReader.readLong(column, Long.BYTES);
+        size = memoryReader.readInt(column, 2 * Long.BYTES);
+        widthBytes = memoryReader.readInt(column, 2 * Long.BYTES + Integer.BYTES);
         if (size < 0 || widthBytes < 0 || widthBytes > Long.BYTES || (long) size * widthBytes > data.byteSize()) {
             throw new IllegalArgumentException("A column of " + size + " values of " + widthBytes
                     + " bytes does not fit into " + data.byteSize() + " bytes");
@@ -41,14 +39,9 @@ public final class PackedColumn {
         mask = widthBytes == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * widthBytes);
     }
 
-    /** Opens the column at the start of {@code data}, for reads in place. */
+    /** Opens the column at the start of {@code data}. */
     public static PackedColumn openColumn(MemorySegment data) {
-        return new PackedColumn(data, /* readsInPlace= */ true);
-    }
-
-    /** As {@link #openColumn}, for reads from verified copies. */
-    public static PackedColumn openExactColumn(MemorySegment data) {
-        return new PackedColumn(data, /* readsInPlace= */ false);
+        return new PackedColumn(data);
     }
 
     /** @param isAscending true to fit a line through the first and the last value; the result is exact either way */
@@ -97,14 +90,7 @@ public final class PackedColumn {
     }
 
     private long readWord(long offset) {
-        if (widthBytes == 0) {
-            return 0;
-        }
-        if (readsInPlace) {
-            verifier.verifyRange(data, offset, widthBytes);
-            return data.get(Columns.LONG, offset);
-        }
-        return verifier.readLong(data, offset);
+        return widthBytes == 0 ? 0 : memoryReader.readLong(data, offset);
     }
 
     public int getInt(int index) {

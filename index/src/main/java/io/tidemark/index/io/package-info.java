@@ -1,4 +1,4 @@
-/** Compact arrays and byte storage, on and off the Java heap, and the verification of mapped files. Only the latter synchronizes. */
+/** Compact arrays and byte storage, on and off the Java heap, and the verified images of files. Only the latter synchronize. */
 @NullMarked
 package io.tidemark.index.io;
 

@@ -9,7 +9,7 @@ import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Statistics;
-import io.tidemark.index.io.VerifiedRead;
+import io.tidemark.index.io.ProtectedRead;
 import io.tidemark.index.keyword.block.BlockTerms;
 import io.tidemark.index.keyword.condition.ConditionalSearch;
 import io.tidemark.index.keyword.scan.BlockFilter;
@@ -35,8 +35,9 @@ public final class KeywordSearch {
             List<ByteString> terms,
             int fieldMask) {
         StatisticsCounter counter = new StatisticsCounter(terms.size());
-        var _ = VerifiedRead.runRead(
-                () -> TermLookup.findTerms(partitions, collectionId, snapshotTs, terms, fieldMask, counter));
+        try (var _ = ProtectedRead.beginRead()) {
+            var _ = TermLookup.findTerms(partitions, collectionId, snapshotTs, terms, fieldMask, counter);
+        }
         return counter.toStatistics();
     }
 
@@ -61,8 +62,9 @@ public final class KeywordSearch {
             KeywordRequest request,
             BooleanSupplier isAbandoned,
             LongConsumer responseSizeCheck) {
-        return VerifiedRead.runRead(
-                () -> findHits(partitions, collectionId, snapshotTs, request, isAbandoned, responseSizeCheck));
+        try (var _ = ProtectedRead.beginRead()) {
+            return findHits(partitions, collectionId, snapshotTs, request, isAbandoned, responseSizeCheck);
+        }
     }
 
     private static Hits findHits(
@@ -117,7 +119,9 @@ public final class KeywordSearch {
             long collectionId,
             long snapshotTs,
             KeywordRequest request) {
-        return VerifiedRead.runRead(() -> findCandidates(partitions, collectionId, snapshotTs, request));
+        try (var _ = ProtectedRead.beginRead()) {
+            return findCandidates(partitions, collectionId, snapshotTs, request);
+        }
     }
 
     private static ReaderResponse.Builder findCandidates(

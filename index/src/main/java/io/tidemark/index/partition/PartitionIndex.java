@@ -8,9 +8,8 @@ import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.DamagedBlockException;
-import io.tidemark.index.io.VerificationEpoch;
+import io.tidemark.index.io.ResidentFile;
 import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.ResolvedMutation;
 import io.tidemark.index.segment.RowSource;
@@ -234,10 +233,10 @@ public final class PartitionIndex implements AutoCloseable {
     }
 
     /** Returns one for each open file, even a deleted one. Once any has found damage, replace this index with a new one. */
-    public List<BlockVerifier> listVerifiers() {
+    public List<ResidentFile> listOpenFiles() {
         SourceList sources = state.peekSources();
         return Stream.concat(sources.segments.stream(), sources.runs.stream())
-                .flatMap(segment -> segment.getVerifiers().stream())
+                .flatMap(segment -> segment.getOpenFiles().stream())
                 .toList();
     }
 
@@ -270,7 +269,6 @@ public final class PartitionIndex implements AutoCloseable {
                     "snapshot_ts " + snapshotTs + " is below the oldest retained snapshot, " + gcHorizonTs);
         }
         snapshotCount.increment();
-        VerificationEpoch.advanceEpochIfDue();
         return new PartitionSnapshot(sources, snapshotTs);
     }
 

@@ -1,7 +1,7 @@
 package io.tidemark.index.segment;
 
-import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 final class KeyTable {
     private static final int OPERATION_SAMPLE_COUNT = 256;
 
-    private final BlockVerifier verifier;
+    private final MemoryReader memoryReader;
     private final MemorySegment collectionIds;
     private final MemorySegment collectionFirstKeys;
     private final MemorySegment idBytes;
@@ -28,7 +28,7 @@ final class KeyTable {
     private final KeySlots slots;
 
     KeyTable(MemorySegment body) {
-        verifier = BlockVerifier.forMemory(body);
+        memoryReader = MemoryReader.forMemory(body);
         collectionIds = RowsSection.COLLECTION_IDS.sliceBody(body);
         collectionFirstKeys = RowsSection.COLLECTION_FIRST_KEYS.sliceBody(body);
         idBytes = RowsSection.ID_BYTES.sliceBody(body);
@@ -58,9 +58,11 @@ final class KeyTable {
         if (collection < 0) {
             return -1;
         }
-        int end = verifier.readIntAtIndex(collectionFirstKeys, collection + 1L);
+        int end = memoryReader.readIntAtIndex(collectionFirstKeys, collection + 1L);
         int first = Columns.findFirst(
-                verifier.readIntAtIndex(collectionFirstKeys, collection), end, index -> compareId(index, key.id) >= 0);
+                memoryReader.readIntAtIndex(collectionFirstKeys, collection),
+                end,
+                index -> compareId(index, key.id) >= 0);
         return first < end && compareId(first, key.id) == 0 ? first : -1;
     }
 
@@ -77,7 +79,7 @@ final class KeyTable {
     }
 
     long getCollectionId(int collection) {
-        return verifier.readLongAtIndex(collectionIds, collection);
+        return memoryReader.readLongAtIndex(collectionIds, collection);
     }
 
     /** Returns the collection's index, or -1. */
@@ -89,7 +91,7 @@ final class KeyTable {
 
     private long getKeyCollectionId(int key) {
         return getCollectionId(Columns.findFirst(
-                        1, getCollectionCount(), index -> verifier.readIntAtIndex(collectionFirstKeys, index) > key)
+                        1, getCollectionCount(), index -> memoryReader.readIntAtIndex(collectionFirstKeys, index) > key)
                 - 1);
     }
 
@@ -143,9 +145,9 @@ final class KeyTable {
         if (collection < 0) {
             return Collections.emptyIterator();
         }
-        int end = verifier.readIntAtIndex(collectionFirstKeys, collection + 1L);
+        int end = memoryReader.readIntAtIndex(collectionFirstKeys, collection + 1L);
         int start = Columns.findFirst(
-                verifier.readIntAtIndex(collectionFirstKeys, collection), end, key -> compareId(key, after.id) > 0);
+                memoryReader.readIntAtIndex(collectionFirstKeys, collection), end, key -> compareId(key, after.id) > 0);
         return IntStream.range(start, end)
                 .mapToObj(key -> new DocumentKey(after.collectionId, copyId(key)))
                 .iterator();
@@ -156,7 +158,7 @@ final class KeyTable {
     }
 
     private byte[] copyId(int key) {
-        return verifier.copyRange(idBytes, idOffsets.getLong(key), idOffsets.getLong(key + 1));
+        return memoryReader.copyRange(idBytes, idOffsets.getLong(key), idOffsets.getLong(key + 1));
     }
 
     Iterator<KeyEntry> iterateKeys() {

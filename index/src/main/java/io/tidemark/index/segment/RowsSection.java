@@ -1,6 +1,6 @@
 package io.tidemark.index.segment;
 
-import io.tidemark.index.io.BlockVerifier;
+import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.MemorySegment;
 
@@ -42,13 +42,13 @@ enum RowsSection {
 
     MemorySegment sliceBody(MemorySegment body) {
         MemorySegment bounds = sliceBounds(body);
-        BlockVerifier verifier = BlockVerifier.forMemory(body);
-        long start = verifier.readLong(bounds, 0);
-        return body.asSlice(start, verifier.readLong(bounds, Long.BYTES) - start);
+        MemoryReader memoryReader = MemoryReader.forMemory(body);
+        long start = memoryReader.readLong(bounds, 0);
+        return body.asSlice(start, memoryReader.readLong(bounds, Long.BYTES) - start);
     }
 
     PackedColumn openColumn(MemorySegment body) {
-        return PackedColumn.openExactColumn(sliceBody(body));
+        return PackedColumn.openColumn(sliceBody(body));
     }
 
     private MemorySegment sliceBounds(MemorySegment body) {

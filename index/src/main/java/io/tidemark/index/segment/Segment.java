@@ -1,7 +1,7 @@
 package io.tidemark.index.segment;
 
 import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.index.io.BlockVerifier;
+import io.tidemark.index.io.ResidentFile;
 import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -13,26 +13,25 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 
 /**
- * A memory-mapped segment. It starts with one reference and is unmapped when the last one is closed. Hold a
+ * An open segment. It starts with one reference, and its memory is unmapped when the last one is closed. Hold a
  * reference during every access: not all reads are checked, so a later one can crash the process.
  */
 public final class Segment extends RowSource implements AutoCloseable {
     private final SegmentInfo info;
     private final Arena arena;
-    private final List<BlockVerifier> verifiers;
+    private final List<ResidentFile> openFiles;
     private final SegmentRows rows;
     private final long hiddenThroughTs;
     private final long operationCount;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
     private Segment(
-            SegmentInfo info, Arena arena, List<BlockVerifier> verifiers, SegmentRows rows, long hiddenThroughTs) {
+            SegmentInfo info, Arena arena, List<ResidentFile> openFiles, SegmentRows rows, long hiddenThroughTs) {
         this.info = info;
         this.arena = arena;
-        this.verifiers = verifiers;
+        this.openFiles = openFiles;
         this.rows = rows;
         this.hiddenThroughTs = hiddenThroughTs;
         this.operationCount = rows.countOperations(hiddenThroughTs);
@@ -63,15 +62,17 @@ public final class Segment extends RowSource implements AutoCloseable {
             throws IOException {
         verifiedFiles.verifySegment(directory, info, components);
         Arena arena = Arena.ofShared();
-        List<BlockVerifier> verifiers = new ArrayList<>();
-        BiConsumer<Path, MemorySegment> registrar = (path, content) ->
-                verifiers.add(BlockVerifier.registerFile(path, content, verifiedFiles.getChecksums(path), arena));
+        List<ResidentFile> openFiles = new ArrayList<>();
+        SegmentFiles.ContentOpener opener = (path, _) -> {
+            openFiles.add(ResidentFile.openFile(path, verifiedFiles.getChecksums(path), arena));
+            return openFiles.getLast().getContent();
+        };
         String extension = SegmentFiles.ROWS_EXTENSION;
         try {
             MemorySegment rowsBody =
-                    SegmentFiles.mapBody(directory, info, extension, RowsSection.FORMAT_VERSION, arena, registrar);
+                    SegmentFiles.openBody(directory, info, extension, RowsSection.FORMAT_VERSION, opener);
             Segment segment = new Segment(
-                    info, arena, verifiers, new SegmentRows(rowsBody, hiddenThroughTs, arena), hiddenThroughTs);
+                    info, arena, openFiles, new SegmentRows(rowsBody, hiddenThroughTs, arena), hiddenThroughTs);
             if (segment.rows.getRowCount() != info.getRowCount()) {
                 throw new IllegalArgumentException(
                         "It has " + segment.rows.getRowCount() + " rows, expected " + info.getRowCount());
@@ -81,8 +82,8 @@ public final class Segment extends RowSource implements AutoCloseable {
             if (info.getRowCount() > 0) {
                 for (IndexComponent<?> component : components) {
                     extension = component.getFileExtension();
-                    MemorySegment body = SegmentFiles.mapBody(
-                            directory, info, extension, component.getFormatVersion(), arena, registrar);
+                    MemorySegment body =
+                            SegmentFiles.openBody(directory, info, extension, component.getFormatVersion(), opener);
 
                     segment.indexes.put(component, component.openSegment(segment.rows, body));
                 }
@@ -139,8 +140,8 @@ public final class Segment extends RowSource implements AutoCloseable {
     }
 
     /** Returns one for each open file. They can be used without a reference. */
-    public List<BlockVerifier> getVerifiers() {
-        return Collections.unmodifiableList(verifiers);
+    public List<ResidentFile> getOpenFiles() {
+        return Collections.unmodifiableList(openFiles);
     }
 
     public SegmentInfo getInfo() {

@@ -4,13 +4,13 @@ import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.platform.HugePageOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
@@ -20,7 +20,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32;
@@ -222,17 +221,21 @@ public final class SegmentFiles {
     public static MemorySegment mapBody(
             Path directory, SegmentInfo segment, String extension, int expectedVersion, Arena arena)
             throws IOException {
-        return mapBody(directory, segment, extension, expectedVersion, arena, (_, _) -> {});
+        return openBody(
+                directory,
+                segment,
+                extension,
+                expectedVersion,
+                (path, file) -> Columns.viewAsNative(mapFile(path, file, arena)));
     }
 
-    /** @param mappingListener gets the path and the whole content of the file */
-    static MemorySegment mapBody(
-            Path directory,
-            SegmentInfo segment,
-            String extension,
-            int expectedVersion,
-            Arena arena,
-            BiConsumer<Path, MemorySegment> mappingListener)
+    /** Returns the whole content of a file, for a {@link MemoryReader}. */
+    interface ContentOpener {
+        MemorySegment openContent(Path path, SegmentFile file) throws IOException;
+    }
+
+    static MemorySegment openBody(
+            Path directory, SegmentInfo segment, String extension, int expectedVersion, ContentOpener opener)
             throws IOException {
         SegmentFile file = segment.getFilesList().stream()
                 .filter(candidate -> candidate.getExtension().equals(extension))
@@ -240,9 +243,13 @@ public final class SegmentFiles {
                 .orElseThrow(() ->
                         new IOException("Segment " + segment.getName() + " has no file with extension " + extension));
         Path path = directory.resolve(getFileName(segment, file));
-        MemorySegment content = Columns.viewAsNative(mapFile(path, file, arena));
-        mappingListener.accept(path, content);
-        byte[] header = content.asSlice(0, HEADER_BYTES).toArray(ValueLayout.JAVA_BYTE);
+        MemorySegment content;
+        try {
+            content = opener.openContent(path, file);
+        } catch (NoSuchFileException _) {
+            throw new CorruptSegmentException(path, MISSING_FILE_REASON);
+        }
+        byte[] header = MemoryReader.forMemory(content).copyRange(content, 0, HEADER_BYTES);
         byte[] prefix = encodeHeaderPrefix(extension);
         if (!Arrays.equals(header, 0, prefix.length, prefix, 0, prefix.length)) {
             throw new CorruptSegmentException(path, "it does not start with the header of " + getCodecName(extension));
@@ -274,8 +281,6 @@ public final class SegmentFiles {
         try (FileChannel channel = FileChannel.open(path)) {
             checkSize(path, channel, file);
             return channel.map(FileChannel.MapMode.READ_ONLY, 0, file.getSizeBytes(), arena);
-        } catch (NoSuchFileException _) {
-            throw new CorruptSegmentException(path, MISSING_FILE_REASON);
         }
     }
 

@@ -6,8 +6,8 @@ import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.filter.AttributeIndex;
 import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.filter.RowFilter;
-import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.stored.ValueColumn;
 import io.tidemark.index.stored.ValueReader;
@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 final class SegmentRows implements RowTable {
     private static final RowRange EMPTY_RANGE = new RowRange(0, 0);
 
-    private final BlockVerifier verifier;
+    private final MemoryReader memoryReader;
     private final KeyTable keys;
     private final MemorySegment collectionFirstRows;
     private final MemorySegment idBytes;
@@ -38,7 +38,7 @@ final class SegmentRows implements RowTable {
 
     /** Rows that committed at or below {@code hiddenThroughTs} end at their own commit timestamp: no snapshot has them. */
     SegmentRows(MemorySegment body, long hiddenThroughTs, Arena arena) {
-        verifier = BlockVerifier.forMemory(body);
+        memoryReader = MemoryReader.forMemory(body);
         keys = new KeyTable(body);
         collectionFirstRows = RowsSection.COLLECTION_FIRST_ROWS.sliceBody(body);
         idBytes = RowsSection.ID_BYTES.sliceBody(body);
@@ -55,10 +55,10 @@ final class SegmentRows implements RowTable {
         attributeIndex = new AttributeIndex(RowsSection.ATTRIBUTE_INDEX.sliceBody(body), rowCount);
         ends = new EndTimestamps(rowCount, collectionCount, arena);
         maxCommitTs = IntStream.rangeClosed(1, collectionCount)
-                .filter(next -> verifier.readIntAtIndex(collectionFirstRows, next)
-                        > verifier.readIntAtIndex(collectionFirstRows, next - 1L))
-                .mapToLong(
-                        next -> sortedCommitTimestamps.getLong(verifier.readIntAtIndex(collectionFirstRows, next) - 1))
+                .filter(next -> memoryReader.readIntAtIndex(collectionFirstRows, next)
+                        > memoryReader.readIntAtIndex(collectionFirstRows, next - 1L))
+                .mapToLong(next ->
+                        sortedCommitTimestamps.getLong(memoryReader.readIntAtIndex(collectionFirstRows, next) - 1))
                 .max()
                 .orElse(0);
         loadEnds(RowsSection.END_LOG.sliceBody(body), hiddenThroughTs);
@@ -76,9 +76,9 @@ final class SegmentRows implements RowTable {
             hiddenRows.applyEnds(this);
         }
         for (long index = 0; index < Columns.countLongs(storedLog); index += 2) {
-            int row = (int) verifier.readLongAtIndex(storedLog, index + 1);
+            int row = (int) memoryReader.readLongAtIndex(storedLog, index + 1);
             if (getEndTs(row) == NOT_ENDED) {
-                endRow(row, verifier.readLongAtIndex(storedLog, index));
+                endRow(row, memoryReader.readLongAtIndex(storedLog, index));
             }
         }
     }
@@ -102,7 +102,8 @@ final class SegmentRows implements RowTable {
     }
 
     private int getCollection(int row) {
-        return Columns.findFirst(1, collectionCount, index -> verifier.readIntAtIndex(collectionFirstRows, index) > row)
+        return Columns.findFirst(
+                        1, collectionCount, index -> memoryReader.readIntAtIndex(collectionFirstRows, index) > row)
                 - 1;
     }
 
@@ -112,8 +113,8 @@ final class SegmentRows implements RowTable {
         return collection < 0
                 ? EMPTY_RANGE
                 : new RowRange(
-                        verifier.readIntAtIndex(collectionFirstRows, collection),
-                        verifier.readIntAtIndex(collectionFirstRows, collection + 1L));
+                        memoryReader.readIntAtIndex(collectionFirstRows, collection),
+                        memoryReader.readIntAtIndex(collectionFirstRows, collection + 1L));
     }
 
     @Override
@@ -123,7 +124,7 @@ final class SegmentRows implements RowTable {
 
     private byte[] copyId(int row) {
         long start = idOffsets.getLong(row);
-        return verifier.copyRange(idBytes, start, start + idLengths.getInt(row));
+        return memoryReader.copyRange(idBytes, start, start + idLengths.getInt(row));
     }
 
     @Override
@@ -191,7 +192,8 @@ final class SegmentRows implements RowTable {
         int collection = keys.findCollection(collectionId);
         return collection < 0
                 ? 0
-                : ends.countEndedRows(collection, verifier.readIntAtIndex(collectionFirstRows, collection), snapshotTs);
+                : ends.countEndedRows(
+                        collection, memoryReader.readIntAtIndex(collectionFirstRows, collection), snapshotTs);
     }
 
     @Override
@@ -205,8 +207,8 @@ final class SegmentRows implements RowTable {
         if (collection < 0) {
             return 0;
         }
-        int startRow = verifier.readIntAtIndex(collectionFirstRows, collection);
-        int endIndex = verifier.readIntAtIndex(collectionFirstRows, collection + 1L);
+        int startRow = memoryReader.readIntAtIndex(collectionFirstRows, collection);
+        int endIndex = memoryReader.readIntAtIndex(collectionFirstRows, collection + 1L);
         if (snapshotTs < maxCommitTs) {
             endIndex =
                     Columns.findFirst(startRow, endIndex, index -> sortedCommitTimestamps.getLong(index) > snapshotTs);
@@ -268,7 +270,7 @@ final class SegmentRows implements RowTable {
     @Override
     public void endRow(int row, long endTs) {
         int collection = getCollection(row);
-        ends.endRow(row, endTs, collection, verifier.readIntAtIndex(collectionFirstRows, collection));
+        ends.endRow(row, endTs, collection, memoryReader.readIntAtIndex(collectionFirstRows, collection));
     }
 
     @Override

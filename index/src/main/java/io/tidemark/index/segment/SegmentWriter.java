@@ -3,7 +3,7 @@ package io.tidemark.index.segment;
 import com.google.common.collect.Iterables;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.index.io.BlockVerifier;
+import io.tidemark.index.io.ResidentFile;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.platform.BackgroundBudget;
 import java.io.IOException;
@@ -226,7 +226,6 @@ public final class SegmentWriter {
                 segments.add(
                         history.finishSegment(job.afterTs(), job.throughTs(), endedRows.getMaxEndTs(), gcHorizonTs));
             }
-            job.verifyInputs();
             if (history != null && endedRows.getRowCount() > 0) {
                 history.keepFiles();
             }
@@ -235,8 +234,7 @@ public final class SegmentWriter {
             }
             return segments;
         } catch (RuntimeException | InternalError failure) {
-            // A damaged input can also fail to decode.
-            job.verifyInputs();
+            job.checkInputsIntact();
             throw failure;
         }
     }
@@ -317,13 +315,12 @@ public final class SegmentWriter {
                     .orElse(RowTable.NOT_ENDED);
         }
 
-        /** Indexes are read in place, so a bit that flipped during the job could be in its output, under a valid checksum. */
-        void verifyInputs() throws CorruptSegmentException {
+        /** Names the input file in which a read has found damage, so that the caller can replace it. */
+        void checkInputsIntact() throws CorruptSegmentException {
             for (Segment input : Iterables.filter(inputs, Segment.class)) {
-                for (BlockVerifier verifier : input.getVerifiers()) {
-                    verifier.scrubFile(_ -> true);
-                    if (verifier.findDamage() != null) {
-                        throw new CorruptSegmentException(verifier.getPath(), "it has changed since it was opened");
+                for (ResidentFile file : input.getOpenFiles()) {
+                    if (file.findDamage() != null) {
+                        throw new CorruptSegmentException(file.getPath(), "it has changed since it was opened");
                     }
                 }
             }

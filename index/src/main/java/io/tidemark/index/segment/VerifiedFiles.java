@@ -4,7 +4,6 @@ import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.io.BlockChecksums;
 import io.tidemark.index.spi.IndexComponent;
-import io.tidemark.index.stored.StoredTextComponent;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
@@ -13,13 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Keeps the block checksums of files from their verification, which needs no lock, until they are mapped. Confined to one thread. */
+/** Keeps the block checksums of files from their verification, which needs no lock, until they are opened. Confined to one thread. */
 public final class VerifiedFiles implements AutoCloseable {
-    /** 1 KiB. An index is read a few bytes at a time. */
-    private static final int INDEX_BLOCK_BITS = 10;
-
-    /** 4 KiB. Text is most of the bytes, and is read a document at a time. */
-    private static final int TEXT_BLOCK_BITS = 12;
 
     @SuppressWarnings("MustBeClosedChecker") // Closed with this object.
     private final Arena arena = Arena.ofConfined();
@@ -32,9 +26,7 @@ public final class VerifiedFiles implements AutoCloseable {
         for (SegmentFile file : SegmentFiles.listRequiredFiles(segment, components)) {
             Path path = directory.resolve(SegmentFiles.getFileName(segment, file));
             if (!checksumsByPath.containsKey(path)) {
-                boolean isText = file.getExtension().equals(StoredTextComponent.INSTANCE.getFileExtension());
-                BlockChecksums checksums =
-                        new BlockChecksums(file.getSizeBytes(), isText ? TEXT_BLOCK_BITS : INDEX_BLOCK_BITS, arena);
+                BlockChecksums checksums = new BlockChecksums(file.getSizeBytes(), arena);
                 SegmentFiles.verifyRequiredFile(path, file, checksums::addChunk);
                 checksumsByPath.put(path, checksums);
             }

@@ -1,9 +1,7 @@
 package io.tidemark.index.stored;
 
-import io.tidemark.index.io.BlockVerifier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Objects;
@@ -37,25 +35,23 @@ final class BlockDecompressor {
 
     private record Key(long columnId, long dictionaryStart) {}
 
-    private BlockDecompressor(
-            BlockVerifier verifier, MemorySegment data, long dictionaryStart, @Nullable BlockDecompressor evicted) {
-        dictionaryBytes = Short.toUnsignedInt((short)
-                BitUtil.VH_LE_SHORT.get(verifier.copyRange(data, dictionaryStart, dictionaryStart + Short.BYTES), 0));
+    private BlockDecompressor(ValueColumn column, long dictionaryStart, @Nullable BlockDecompressor evicted) {
+        byte[] header = new byte[Short.BYTES];
+        column.copyData(dictionaryStart, header, header.length);
+        dictionaryBytes = Short.toUnsignedInt((short) BitUtil.VH_LE_SHORT.get(header, 0));
         int capacity = dictionaryBytes + REUSED_BLOCK_BYTES;
         buffer = evicted != null && evicted.buffer.length >= capacity ? evicted.buffer : new byte[capacity];
-        verifier.copyBytes(data, dictionaryStart + Short.BYTES, buffer, dictionaryBytes);
+        column.copyData(dictionaryStart + Short.BYTES, buffer, dictionaryBytes);
     }
 
     /** Returns the calling thread's instance, which is valid until its next call. */
-    static BlockDecompressor forDictionary(
-            long columnId, BlockVerifier verifier, MemorySegment data, long dictionaryStart) {
+    static BlockDecompressor forDictionary(ValueColumn column, long dictionaryStart) {
         SequencedMap<Key, BlockDecompressor> cache = CACHES.get();
-        Key key = new Key(columnId, dictionaryStart);
+        Key key = new Key(column.id, dictionaryStart);
         BlockDecompressor decompressor = cache.get(key);
         if (decompressor == null) {
             decompressor = new BlockDecompressor(
-                    verifier,
-                    data,
+                    column,
                     dictionaryStart,
                     cache.size() < MAX_CACHED_COUNT
                             ? null
@@ -67,38 +63,39 @@ final class BlockDecompressor {
 
     /** @param isSequential true to decompress the whole block for the next calls, and not only through the value */
     void copyValue(
-            BlockVerifier verifier,
-            MemorySegment data,
-            long blockStart,
+            ValueColumn column,
+            int block,
             int offset,
             int sizeBytes,
             boolean isSequential,
             BytesRefBuilder destination) {
+        long blockStart = column.blockStarts.getLong(block);
         int valueStart = dictionaryBytes + offset;
         byte[] output = buffer;
         if (blockStart != bufferedBlockStart || sizeBytes > bufferedEnd - valueStart) {
-            MemorySegment compressed =
-                    data.asSlice(blockStart + BLOCK_HEADER_BYTES, verifier.readInt(data, blockStart));
-            int blockBytes = verifier.readInt(data, blockStart + Integer.BYTES);
+            long blockLimit = column.getBlockLimit(block);
+            Objects.checkFromToIndex(blockStart, blockLimit, column.data.byteSize());
+            int inputBytes = Math.toIntExact(blockLimit - blockStart);
+            byte[] input = inputBytes <= REUSED_BLOCK_BYTES ? INPUT_BUFFERS.get() : new byte[inputBytes];
+            column.copyData(blockStart, input, inputBytes);
+            int compressedBytes = (int) BitUtil.VH_LE_INT.get(input, 0);
+            int blockBytes = (int) BitUtil.VH_LE_INT.get(input, Integer.BYTES);
+            Objects.checkFromIndexSize(BLOCK_HEADER_BYTES, compressedBytes, inputBytes);
             // A malformed block must not cause a large allocation.
-            Objects.checkIndex(blockBytes, MAX_LZ4_EXPANSION * compressed.byteSize());
+            Objects.checkIndex(blockBytes, (long) MAX_LZ4_EXPANSION * compressedBytes);
             Objects.checkFromIndexSize(offset, sizeBytes, blockBytes);
             output = blockBytes <= REUSED_BLOCK_BYTES ? buffer : Arrays.copyOf(buffer, dictionaryBytes + blockBytes);
             bufferedBlockStart = -1;
             bufferedEnd = dictionaryBytes + (isSequential ? blockBytes : offset + sizeBytes);
-            decompressBlock(verifier, compressed, output);
+            decompressBlock(new ByteArrayDataInput(input, BLOCK_HEADER_BYTES, compressedBytes), output);
             bufferedBlockStart = blockBytes <= REUSED_BLOCK_BYTES ? blockStart : -1;
         }
         destination.copyBytes(output, valueStart, sizeBytes);
     }
 
-    private void decompressBlock(BlockVerifier verifier, MemorySegment compressed, byte[] output) {
-        int length = (int) compressed.byteSize();
-        byte[] input = length <= REUSED_BLOCK_BYTES ? INPUT_BUFFERS.get() : new byte[length];
-        verifier.copyBytes(compressed, 0, input, length);
+    private void decompressBlock(ByteArrayDataInput compressed, byte[] output) {
         try {
-            LZ4.decompress(
-                    new ByteArrayDataInput(input, 0, length), bufferedEnd - dictionaryBytes, output, dictionaryBytes);
+            LZ4.decompress(compressed, bufferedEnd - dictionaryBytes, output, dictionaryBytes);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

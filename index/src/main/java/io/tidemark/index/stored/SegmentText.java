@@ -1,7 +1,7 @@
 package io.tidemark.index.stored;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.MemoryReader;
 import java.lang.foreign.MemorySegment;
 
 /** Reads a text file: the column of the texts, that of the vectors, and the {@code long} offset of the second. */
@@ -11,9 +11,9 @@ final class SegmentText implements StoredText {
 
     SegmentText(MemorySegment body) {
         long vectorsEnd = body.byteSize() - Long.BYTES;
-        long vectorsStart = body.get(Columns.LONG, vectorsEnd);
-        texts = new ValueColumn(body.asSlice(0, vectorsStart));
-        vectors = new ValueColumn(body.asSlice(vectorsStart, vectorsEnd - vectorsStart));
+        long vectorsStart = MemoryReader.forMemory(body).readLong(body, vectorsEnd);
+        texts = new ValueColumn(body.asSlice(0, vectorsStart), /* loadsValues= */ false);
+        vectors = new ValueColumn(body.asSlice(vectorsStart, vectorsEnd - vectorsStart), /* loadsValues= */ false);
     }
 
     @Override

@@ -2,11 +2,12 @@ package io.tidemark.index.stored;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.tidemark.index.io.BlockVerifier;
+import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.io.PackedColumn;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.apache.lucene.store.IndexOutput;
@@ -23,9 +24,9 @@ public final class ValueColumn implements ValueReader {
     private static final int PACKED_COLUMN_COUNT = 4;
     private static final AtomicLong NEXT_ID = new AtomicLong();
 
-    private final long id = NEXT_ID.getAndIncrement();
+    final long id = NEXT_ID.getAndIncrement();
 
-    final BlockVerifier verifier;
+    final MemoryReader memoryReader;
     final MemorySegment data;
     final PackedColumn locations;
     private final PackedColumn sizes;
@@ -35,18 +36,26 @@ public final class ValueColumn implements ValueReader {
     /** Zero if the values are not compressed. */
     final long dictionaryCount;
 
+    private final boolean loadsValues;
+
     public ValueColumn(MemorySegment content) {
-        BlockVerifier verifier = BlockVerifier.forMemory(content);
-        this.verifier = verifier;
+        this(content, /* loadsValues= */ true);
+    }
+
+    /** @param loadsValues false if a value is rarely read twice, so that it is not worth resident memory */
+    ValueColumn(MemorySegment content, boolean loadsValues) {
+        this.loadsValues = loadsValues;
+        MemoryReader memoryReader = MemoryReader.forMemory(content);
+        this.memoryReader = memoryReader;
         MemorySegment trailer = content.asSlice(content.byteSize() - Long.BYTES * (PACKED_COLUMN_COUNT + 1L));
         IntFunction<PackedColumn> opener =
-                index -> PackedColumn.openExactColumn(content.asSlice(verifier.readLongAtIndex(trailer, index)));
-        data = content.asSlice(0, verifier.readLongAtIndex(trailer, 0));
+                index -> PackedColumn.openColumn(content.asSlice(memoryReader.readLongAtIndex(trailer, index)));
+        data = content.asSlice(0, memoryReader.readLongAtIndex(trailer, 0));
         locations = opener.apply(0);
         sizes = opener.apply(1);
         blockStarts = opener.apply(2);
         blockDictionaryStarts = opener.apply(3);
-        dictionaryCount = verifier.readLongAtIndex(trailer, PACKED_COLUMN_COUNT);
+        dictionaryCount = memoryReader.readLongAtIndex(trailer, PACKED_COLUMN_COUNT);
     }
 
     public static void writeColumn(MergedValues values, Compression compression, IndexOutput output)
@@ -80,14 +89,32 @@ public final class ValueColumn implements ValueReader {
         long location = locations.getLong(row);
         if (sizeBytes == 0) {
             destination.clear();
+        } else if (dictionaryCount == 0 && isSequential) {
+            // The next rows are in the same block.
+            memoryReader.copyRange(data, location, location + sizeBytes, destination);
         } else if (dictionaryCount == 0) {
-            verifier.copyRange(data, location, location + sizeBytes, destination);
+            Objects.checkFromIndexSize(location, sizeBytes, data.byteSize());
+            destination.growNoCopy(sizeBytes);
+            destination.setLength(sizeBytes);
+            copyData(location, destination.bytes(), sizeBytes);
         } else {
             int block = (int) (location >>> OFFSET_BITS);
             int offset = (int) location & ((1 << OFFSET_BITS) - 1);
-            BlockDecompressor.forDictionary(id, verifier, data, blockDictionaryStarts.getLong(block))
-                    .copyValue(
-                            verifier, data, blockStarts.getLong(block), offset, sizeBytes, isSequential, destination);
+            BlockDecompressor.forDictionary(this, blockDictionaryStarts.getLong(block))
+                    .copyValue(this, block, offset, sizeBytes, isSequential, destination);
+        }
+    }
+
+    /** Returns the start of the next block. A dictionary can precede it. */
+    long getBlockLimit(int block) {
+        return block + 1 < blockStarts.size() ? blockStarts.getLong(block + 1) : data.byteSize();
+    }
+
+    void copyData(long offset, byte[] destination, int length) {
+        if (loadsValues) {
+            memoryReader.copyBytes(data, offset, destination, length);
+        } else {
+            memoryReader.copyWithoutLoading(data, offset, destination, length);
         }
     }
 }

@@ -108,9 +108,10 @@ final class ValueColumnWriter {
             blockDictionaryStarts.add(getPosition() + column.blockDictionaryStarts.getLong(block));
         }
         for (long offset = 0; offset < column.data.byteSize(); offset += COPY_CHUNK_BYTES) {
-            column.verifier.copyRange(
-                    column.data, offset, Math.min(column.data.byteSize(), offset + COPY_CHUNK_BYTES), value);
-            output.writeBytes(value.bytes(), value.length());
+            int length = (int) Math.min(COPY_CHUNK_BYTES, column.data.byteSize() - offset);
+            value.growNoCopy(length);
+            column.copyData(offset, value.bytes(), length);
+            output.writeBytes(value.bytes(), length);
         }
         dictionaryCount += column.dictionaryCount;
     }

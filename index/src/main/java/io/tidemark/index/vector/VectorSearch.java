@@ -1,7 +1,6 @@
 package io.tidemark.index.vector;
 
 import io.tidemark.api.proto.Hits;
-import io.tidemark.index.io.VerifiedRead;
 import io.tidemark.index.vector.search.BatchSearch;
 import java.util.List;
 
@@ -33,12 +32,10 @@ public final class VectorSearch {
             throw new IllegalArgumentException(
                     "queries has " + queries.size() + " elements; the limit is " + MAX_BATCH_SIZE);
         }
-        return VerifiedRead.runRead(() -> {
-            BatchSearch batch = new BatchSearch(minListDocumentCount);
-            for (VectorQuery query : queries) {
-                batch.addQuery(query.partitions(), query.collectionId(), query.snapshotTs(), query.request());
-            }
-            return batch.searchHits();
-        });
+        BatchSearch batch = new BatchSearch(minListDocumentCount);
+        for (VectorQuery query : queries) {
+            batch.addQuery(query.partitions(), query.collectionId(), query.snapshotTs(), query.request());
+        }
+        return batch.searchHits();
     }
 }

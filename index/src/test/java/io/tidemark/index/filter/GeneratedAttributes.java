@@ -4,11 +4,10 @@ import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Value;
 import io.tidemark.index.attribute.AttributeTerms;
+import io.tidemark.index.io.ResidentContent;
 import io.tidemark.index.segment.AttributeIndexWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -104,7 +103,7 @@ final class GeneratedAttributes {
     }
 
     static AttributeIndex openIndex(byte[] bytes, int rowCount) {
-        return new AttributeIndex(Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes), rowCount);
+        return new AttributeIndex(ResidentContent.openBytes(bytes), rowCount);
     }
 
     ModelFilter createFilter(Random random, int depth) {

@@ -3,6 +3,7 @@ package io.tidemark.index.keyword;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.index.io.NativeIntArray;
+import io.tidemark.index.io.ResidentContent;
 import io.tidemark.index.spi.FakeRows;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.PartitionSources.Source;
@@ -67,8 +68,7 @@ final class KeywordSources {
         try (ByteBuffersIndexOutput output = new ByteBuffersIndexOutput(bytes, "test", "test")) {
             KeywordComponent.INSTANCE.writeSegment(rows, inputs, output);
         }
-        MemorySegment body =
-                Arena.global().allocate(bytes.size(), 64).copyFrom(MemorySegment.ofArray(bytes.toArrayCopy()));
+        MemorySegment body = ResidentContent.openBytes(bytes.toArrayCopy());
         return new Source<>(rows, KeywordComponent.INSTANCE.openSegment(rows, body));
     }
 

@@ -34,7 +34,8 @@ class SpillVerificationTest {
             if (Files.exists(directory.resolve("output.rows"))) {
                 try (RandomAccessFile file = new RandomAccessFile(
                         directory.resolve("output-spill-0.text").toFile(), "rw")) {
-                    file.seek(100);
+                    // The first block is resident since the file's header was read.
+                    file.seek(100_000);
                     file.write('b');
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);

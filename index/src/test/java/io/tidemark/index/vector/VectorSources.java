@@ -1,6 +1,7 @@
 package io.tidemark.index.vector;
 
 import io.tidemark.index.io.NativeIntArray;
+import io.tidemark.index.io.ResidentContent;
 import io.tidemark.index.spi.FakeRows;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.PartitionSources.Source;
@@ -59,7 +60,7 @@ final class VectorSources {
     }
 
     static VectorIndex openBody(Rows rows, byte[] bytes) {
-        MemorySegment body = Arena.ofAuto().allocate(bytes.length, 64).copyFrom(MemorySegment.ofArray(bytes));
+        MemorySegment body = ResidentContent.openBytes(bytes);
         return COMPONENT.openSegment(rows, body);
     }
 }

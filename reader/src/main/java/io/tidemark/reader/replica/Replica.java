@@ -10,8 +10,8 @@ import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.DamagedBlockException;
+import io.tidemark.index.io.ResidentFile;
 import io.tidemark.index.migration.LegacySegments;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
@@ -263,8 +263,8 @@ final class Replica {
 
     /** The next replica verifies the cached segment files, downloads a damaged one again, and replays the log for the runs. */
     private void retireIfDamaged() {
-        for (BlockVerifier verifier : index.listVerifiers()) {
-            DamagedBlockException damage = verifier.findDamage();
+        for (ResidentFile file : index.listOpenFiles()) {
+            DamagedBlockException damage = file.findDamage();
             if (damage != null && !isRetired) {
                 LOG.error("Reloading partition {}: {}", partition, damage.getMessage());
                 retire();

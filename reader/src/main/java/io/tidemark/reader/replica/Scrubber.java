@@ -1,7 +1,7 @@
 package io.tidemark.reader.replica;
 
 import com.google.common.util.concurrent.RateLimiter;
-import io.tidemark.index.io.BlockVerifier;
+import io.tidemark.index.io.ResidentFile;
 import io.tidemark.platform.BackgroundBudget;
 import java.time.Duration;
 import java.util.List;
@@ -23,8 +23,8 @@ final class Scrubber implements Runnable {
     @Override
     public void run() {
         for (Replica replica : List.copyOf(replicas.getReplicas())) {
-            for (BlockVerifier verifier : replica.getIndex().listVerifiers()) {
-                verifier.scrubFile(this::throttleRead);
+            for (ResidentFile file : replica.getIndex().listOpenFiles()) {
+                file.scrubFile(this::throttleRead);
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.tidemark.index.keyword.block;
 
-import io.tidemark.index.io.VerifiedRead;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
 import java.util.Arrays;
@@ -54,8 +53,7 @@ final class LiveCounts {
             count = endedRows.countPostings(postings, ranges);
         }
         if (endedCount > knownCount) {
-            VerifiedRead.runAfterVerification(
-                    () -> current.setRelease(index, ((long) endedCount << Integer.SIZE) | count));
+            current.setRelease(index, ((long) endedCount << Integer.SIZE) | count);
         }
         return count;
     }

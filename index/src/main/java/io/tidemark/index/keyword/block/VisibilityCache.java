@@ -1,6 +1,5 @@
 package io.tidemark.index.keyword.block;
 
-import io.tidemark.index.io.VerifiedRead;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,7 @@ final class VisibilityCache {
     HiddenRows advanceEndedRows(BlockSnapshot snapshot) {
         if (snapshot.endedCount > latestEndedRows.rowCount) {
             synchronized (this) {
-                latestEndedRows = VerifiedRead.runRead(() -> latestEndedRows.extendEndLogPrefix(snapshot));
+                latestEndedRows = latestEndedRows.extendEndLogPrefix(snapshot);
             }
         }
         return latestEndedRows;
@@ -71,9 +70,9 @@ final class VisibilityCache {
     }
 
     private static HiddenRows testRows(BlockSnapshot snapshot, KnownRows nearest, long changeCount) {
-        return VerifiedRead.runRead(() -> ROWS_PER_CHANGE * changeCount > snapshot.rowCount
+        return ROWS_PER_CHANGE * changeCount > snapshot.rowCount
                 ? HiddenRows.testAllRows(snapshot)
                 : nearest.hiddenRows()
-                        .testChangedRows(snapshot, nearest.endedCount(), nearest.listCommittedRanks(snapshot)));
+                        .testChangedRows(snapshot, nearest.endedCount(), nearest.listCommittedRanks(snapshot));
     }
 }

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
-import io.tidemark.index.io.VerifiedRead;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.block.BlockTerms;
 import io.tidemark.index.keyword.segment.SegmentBlock;
@@ -31,7 +30,7 @@ final class PairExpansion {
         PrefixExpansion.addRows(block, character, bits);
         // The dictionary is sorted by first character, and has far fewer of those than pairs.
         int[] initials = block instanceof SegmentBlock segmentBlock
-                ? INITIALS.get(segmentBlock.blockId, _ -> VerifiedRead.runRead(block::listNonAsciiInitials))
+                ? INITIALS.get(segmentBlock.blockId, _ -> block.listNonAsciiInitials())
                 : block.listNonAsciiInitials();
         String suffix = character.toStringUtf8();
         TermBatch keys = new TermBatch(initials.length);

@@ -3,7 +3,6 @@ package io.tidemark.index.keyword.condition;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
-import io.tidemark.index.io.VerifiedRead;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.segment.SegmentBlock;
 import org.apache.lucene.util.FixedBitSet;
@@ -38,7 +37,7 @@ final class PrefixExpansion {
         FixedBitSet cachedRows = ROWS.getIfPresent(key);
         FixedBitSet rows = cachedRows == null ? new FixedBitSet(bits.length()) : cachedRows;
         if (cachedRows == null && block.addPrefixRows(prefix, rows) >= MIN_CACHED_TERM_COUNT) {
-            VerifiedRead.runAfterVerification(() -> ROWS.put(key, rows));
+            ROWS.put(key, rows);
         }
         bits.or(rows);
     }

@@ -1,6 +1,7 @@
 package io.tidemark.index.keyword.postings;
 
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.memory.Prefetcher;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -17,7 +18,8 @@ import java.util.Arrays;
  * large frequencies    only if a maximum is saturated: int count, then (int block row, int frequency)[count] by row
  * </pre>
  *
- * At least {@link #PADDING_BYTES} readable bytes must follow.
+ * At least {@link #PADDING_BYTES} readable bytes must follow, whose values affect no result. An instance on a file is valid only
+ * within the {@link io.tidemark.index.io.ProtectedRead} that has loaded it, so no cache may hold one.
  */
 public final class MappedPostings extends Postings {
     public static final int PADDING_BYTES = Character.BYTES * ListKernels.WINDOW_SIZE;
@@ -76,8 +78,9 @@ public final class MappedPostings extends Postings {
         largeOffset = tiersOffset + tierBytes;
     }
 
-    public long getEndOffset() {
-        return hasLargeFrequencies ? getLargeEntryOffset(data.get(Columns.INT, largeOffset)) : largeOffset;
+    /** Requires only the directory to be loaded. */
+    public long readEndOffset(MemoryReader memoryReader) {
+        return hasLargeFrequencies ? getLargeEntryOffset(memoryReader.readInt(data, largeOffset)) : largeOffset;
     }
 
     /** Returns the address of the range's single list, bitmap or column. */

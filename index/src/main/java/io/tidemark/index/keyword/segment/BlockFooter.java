@@ -1,9 +1,9 @@
 package io.tidemark.index.keyword.segment;
 
-import io.tidemark.index.io.BlockVerifier;
-import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.MemoryReader;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import org.apache.lucene.store.IndexOutput;
 
 /**
@@ -25,21 +25,22 @@ record BlockFooter(
     private static final int LONG_COUNT = 6;
 
     static BlockFooter readFooter(MemorySegment body, long offset) {
-        BlockVerifier verifier = BlockVerifier.forMemory(body);
+        MemoryReader memoryReader = MemoryReader.forMemory(body);
         MemorySegment longs = body.asSlice(offset);
         MemorySegment ints = longs.asSlice(Long.BYTES * LONG_COUNT);
         MemorySegment rangeStarts =
-                ints.asSlice(2 * Integer.BYTES, (long) Integer.BYTES * verifier.readIntAtIndex(ints, 1));
-        verifier.verifyRange(rangeStarts, 0, rangeStarts.byteSize());
+                ints.asSlice(2 * Integer.BYTES, (long) Integer.BYTES * memoryReader.readIntAtIndex(ints, 1));
+        int[] starts = new int[(int) (rangeStarts.byteSize() / Integer.BYTES)];
+        Arrays.setAll(starts, index -> memoryReader.readIntAtIndex(rangeStarts, index));
         return new BlockFooter(
-                verifier.readLongAtIndex(longs, 0),
-                verifier.readLongAtIndex(longs, 1),
-                verifier.readLongAtIndex(longs, 2),
-                verifier.readLongAtIndex(longs, 3),
-                verifier.readLongAtIndex(longs, 4),
-                verifier.readLongAtIndex(longs, 5),
-                verifier.readIntAtIndex(ints, 0),
-                rangeStarts.toArray(Columns.INT));
+                memoryReader.readLongAtIndex(longs, 0),
+                memoryReader.readLongAtIndex(longs, 1),
+                memoryReader.readLongAtIndex(longs, 2),
+                memoryReader.readLongAtIndex(longs, 3),
+                memoryReader.readLongAtIndex(longs, 4),
+                memoryReader.readLongAtIndex(longs, 5),
+                memoryReader.readIntAtIndex(ints, 0),
+                starts);
     }
 
     /** Writes at least {@link MappedPostings#PADDING_BYTES}, so the sections before it need no padding. */

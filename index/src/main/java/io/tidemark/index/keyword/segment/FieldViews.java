@@ -8,7 +8,6 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.index.io.PackedColumn;
-import io.tidemark.index.io.VerifiedRead;
 import io.tidemark.index.keyword.block.FieldTerms;
 import io.tidemark.index.keyword.postings.MappedPostings;
 import io.tidemark.index.keyword.postings.Postings;
@@ -64,8 +63,7 @@ final class FieldViews {
     }
 
     static SegmentBlock getView(SegmentBlock stored, int fieldMask) {
-        return VIEWS.get(
-                new ViewKey(stored.blockId, fieldMask), _ -> VerifiedRead.runRead(() -> createView(stored, fieldMask)));
+        return VIEWS.get(new ViewKey(stored.blockId, fieldMask), _ -> createView(stored, fieldMask));
     }
 
     private static SegmentBlock createView(SegmentBlock stored, int fieldMask) {
@@ -98,7 +96,7 @@ final class FieldViews {
     }
 
     static void putPostings(TermKey key, Postings postings) {
-        VerifiedRead.runAfterVerification(() -> POSTINGS.put(key, postings));
+        POSTINGS.put(key, postings);
     }
 
     /** The garbage collector frees the result, which has the padding that {@link MappedPostings} requires. */

@@ -1,9 +1,8 @@
 package io.tidemark.index.keyword.segment;
 
 import io.tidemark.index.attribute.RowRange;
-import io.tidemark.index.io.BlockVerifier;
+import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.io.NativeLongList;
-import io.tidemark.index.io.VerifiedRead;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.spi.IndexComponent.Input;
@@ -39,7 +38,7 @@ public final class KeywordFile {
 
     private final Rows rows;
     private final MemorySegment body;
-    private final BlockVerifier verifier;
+    private final MemoryReader memoryReader;
     private final long hashSeed;
     private final long entriesOffset;
     private final int[] startRows;
@@ -54,14 +53,15 @@ public final class KeywordFile {
     public KeywordFile(Rows rows, MemorySegment body) throws IOException {
         this.rows = rows;
         this.body = body;
-        verifier = BlockVerifier.forMemory(body);
+        memoryReader = MemoryReader.forMemory(body);
         MemorySegment trailer = body.asSlice(body.byteSize() - FIXED_TRAILER_BYTES);
-        int blockCount = Objects.checkIndex(verifier.readIntAtIndex(trailer, 0), rows.getRowCount() + 1);
-        new UnicodeVersion(verifier.readIntAtIndex(trailer, 1), verifier.readIntAtIndex(trailer, 2)).checkCurrent();
-        hashSeed = verifier.readLong(trailer, 3 * Integer.BYTES);
+        int blockCount = Objects.checkIndex(memoryReader.readIntAtIndex(trailer, 0), rows.getRowCount() + 1);
+        new UnicodeVersion(memoryReader.readIntAtIndex(trailer, 1), memoryReader.readIntAtIndex(trailer, 2))
+                .checkCurrent();
+        hashSeed = memoryReader.readLong(trailer, 3 * Integer.BYTES);
         entriesOffset = body.byteSize() - FIXED_TRAILER_BYTES - (long) BLOCK_ENTRY_BYTES * blockCount;
         startRows = new int[blockCount];
-        Arrays.setAll(startRows, index -> verifier.readInt(body, entriesOffset + (long) BLOCK_ENTRY_BYTES * index));
+        Arrays.setAll(startRows, index -> memoryReader.readInt(body, entriesOffset + (long) BLOCK_ENTRY_BYTES * index));
         blocks = new AtomicReferenceArray<>(blockCount);
     }
 
@@ -112,12 +112,11 @@ public final class KeywordFile {
         int index = Arrays.binarySearch(startRows, range.startRow());
         if (blocks.get(index) == null) {
             long footerOffset =
-                    verifier.readLong(body, entriesOffset + (long) BLOCK_ENTRY_BYTES * index + Integer.BYTES);
+                    memoryReader.readLong(body, entriesOffset + (long) BLOCK_ENTRY_BYTES * index + Integer.BYTES);
             blocks.compareAndSet(
                     index,
                     null,
-                    VerifiedRead.runRead(() ->
-                            new SegmentBlock(rows, range, body, BlockFooter.readFooter(body, footerOffset), hashSeed)));
+                    new SegmentBlock(rows, range, body, BlockFooter.readFooter(body, footerOffset), hashSeed));
         }
         return blocks.get(index);
     }

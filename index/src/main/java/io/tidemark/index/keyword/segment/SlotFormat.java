@@ -1,8 +1,5 @@
 package io.tidemark.index.keyword.segment;
 
-import io.tidemark.index.io.Columns;
-import java.lang.foreign.MemorySegment;
-
 /**
  * The slots of a block's linear-probing hash table. A slot is 0 if it is empty. Otherwise its low bits are 1 plus a
  * record's offset among the records, and its other bits are the low bits of the term's hash.
@@ -31,12 +28,8 @@ final class SlotFormat {
         return maskSlot((long) hash << offsetBits, offsetBits);
     }
 
-    /** At least 7 readable bytes follow the table at {@code tableOffset}. */
-    static long readSlot(MemorySegment data, long tableOffset, int slot, int offsetBits) {
-        return maskSlot(data.get(Columns.LONG, tableOffset + (long) slot * computeSlotBytes(offsetBits)), offsetBits);
-    }
-
-    private static long maskSlot(long value, int offsetBits) {
+    /** Returns the slot in the low bytes of {@code value}. */
+    static long maskSlot(long value, int offsetBits) {
         return value & (-1L >>> (-Byte.SIZE * computeSlotBytes(offsetBits)));
     }
 }

@@ -1,9 +1,10 @@
 package io.tidemark.index.keyword.segment;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.io.PackedColumn;
+import io.tidemark.index.io.ProtectedRead;
 import io.tidemark.index.keyword.block.TermCursor;
 import io.tidemark.index.keyword.postings.ArrayPostings;
 import io.tidemark.index.keyword.postings.LengthRange;
@@ -40,7 +41,7 @@ final class TermDictionary implements SegmentTerms {
     static final int SAMPLE_INTERVAL = 32;
 
     private final MemorySegment data;
-    private final BlockVerifier verifier;
+    private final MemoryReader memoryReader;
     private final LengthRange[] ranges;
     private final long hashSeed;
     private final long recordsOffset;
@@ -52,7 +53,7 @@ final class TermDictionary implements SegmentTerms {
 
     TermDictionary(MemorySegment data, BlockFooter footer, LengthRange[] ranges, long hashSeed) {
         this.data = data;
-        verifier = BlockVerifier.forMemory(data);
+        memoryReader = MemoryReader.forMemory(data);
         this.ranges = ranges;
         this.hashSeed = hashSeed;
         recordsOffset = footer.recordsOffset();
@@ -115,8 +116,7 @@ final class TermDictionary implements SegmentTerms {
         int slot = TermBatch.getFirstSlot(hash, slotCount);
         int slotBytes = SlotFormat.computeSlotBytes(offsetBits);
         for (int remaining = slotCount; remaining > 0; remaining--) {
-            verifier.verifyRange(data, slotsOffset + (long) slot * slotBytes, slotBytes);
-            long value = SlotFormat.readSlot(data, slotsOffset, slot, offsetBits);
+            long value = SlotFormat.maskSlot(readWord(slotsOffset + (long) slot * slotBytes), offsetBits);
             if (value == 0) {
                 break;
             }
@@ -140,14 +140,19 @@ final class TermDictionary implements SegmentTerms {
         return isEqual;
     }
 
-    private ShortList readShortList(long headerOffset, long header) {
-        ShortList list = new ShortList(
+    private ShortList locateShortList(long headerOffset, long header) {
+        return new ShortList(
                 data,
                 headerOffset + countNumberBytes(header),
                 getPostingCount(header),
                 SegmentBlock.computeRowBits(rowCount),
                 (int) header & (MAPPED_FORM - 1));
-        verifier.verifyRange(data, list.offset(), list.getEndOffset() - list.offset());
+    }
+
+    /** The result is valid within the thread's {@link ProtectedRead}, as is that of {@link #readMappedPostings}. */
+    private ShortList readShortList(long headerOffset, long header) {
+        ShortList list = locateShortList(headerOffset, header);
+        memoryReader.loadRange(data, list.offset(), list.getEndOffset() - list.offset());
         return list;
     }
 
@@ -157,9 +162,9 @@ final class TermDictionary implements SegmentTerms {
         int counterIndex = Math.toIntExact(Objects.checkIndex(readNumber(offset), offset - recordsOffset));
         long start = offset + countNumberBytes(counterIndex);
         // The constructor reads the directory, which has the size of the rest.
-        verifier.verifyRange(data, start, (long) Integer.BYTES * ranges.length);
+        memoryReader.loadRange(data, start, (long) Integer.BYTES * ranges.length);
         MappedPostings postings = new MappedPostings(data, start, getPostingCount(header), counterIndex, ranges);
-        verifier.verifyRange(data, start, postings.getEndOffset() - start);
+        memoryReader.loadRange(data, start, postings.readEndOffset(memoryReader) - start);
         return postings;
     }
 
@@ -168,8 +173,7 @@ final class TermDictionary implements SegmentTerms {
     }
 
     private long readWord(long offset) {
-        verifier.verifyRange(data, offset, Long.BYTES);
-        return data.get(Columns.LONG, offset);
+        return memoryReader.readLong(data, offset);
     }
 
     private long readNumber(long offset) {
@@ -253,11 +257,11 @@ final class TermDictionary implements SegmentTerms {
         return termCount;
     }
 
+    /** Each call has its own {@link ProtectedRead}, so that a merge does not delay eviction. */
     private final class RecordCursor implements TermCursor {
         private long nextRecord;
         private long headerOffset;
         private long header;
-        private @Nullable MappedPostings mapped;
 
         RecordCursor(long firstRecord) {
             nextRecord = firstRecord;
@@ -270,40 +274,47 @@ final class TermDictionary implements SegmentTerms {
             }
             headerOffset = readTerm(nextRecord, term);
             header = readNumber(headerOffset);
-            mapped = (header & MAPPED_FORM) != 0 ? readMappedPostings(headerOffset, header) : null;
-            nextRecord = mapped != null
-                    ? mapped.getEndOffset()
-                    : readShortList(headerOffset, header).getEndOffset();
+            if ((header & MAPPED_FORM) == 0) {
+                nextRecord = locateShortList(headerOffset, header).getEndOffset();
+            } else {
+                try (var _ = ProtectedRead.beginRead()) {
+                    nextRecord = readMappedPostings(headerOffset, header).readEndOffset(memoryReader);
+                }
+            }
             return true;
         }
 
         @Override
         public void visitPostings(PostingBuffer buffer, Consumer<PostingBuffer> consumer) {
-            MappedPostings postings = mapped;
-            if (postings == null) {
-                readShortList(headerOffset, header).readPostings(buffer);
-                consumer.accept(buffer);
-                return;
-            }
-            for (LengthRange range : ranges) {
-                if (postings.getMaxFrequency(range) > 0) {
-                    postings.readPostings(range, buffer);
+            try (var _ = ProtectedRead.beginRead()) {
+                if ((header & MAPPED_FORM) == 0) {
+                    readShortList(headerOffset, header).readPostings(buffer);
                     consumer.accept(buffer);
+                    return;
+                }
+                MappedPostings postings = readMappedPostings(headerOffset, header);
+                for (LengthRange range : ranges) {
+                    if (postings.getMaxFrequency(range) > 0) {
+                        postings.readPostings(range, buffer);
+                        consumer.accept(buffer);
+                    }
                 }
             }
         }
 
         void addRows(PostingBuffer buffer, FixedBitSet bits) {
-            MappedPostings postings = mapped;
-            if (postings == null) {
-                readShortList(headerOffset, header).readPostings(buffer);
-                for (int i = 0; i < buffer.count; i++) {
-                    bits.set(buffer.rows[i]);
+            try (var _ = ProtectedRead.beginRead()) {
+                if ((header & MAPPED_FORM) == 0) {
+                    readShortList(headerOffset, header).readPostings(buffer);
+                    for (int i = 0; i < buffer.count; i++) {
+                        bits.set(buffer.rows[i]);
+                    }
+                    return;
                 }
-                return;
-            }
-            for (LengthRange range : ranges) {
-                postings.addRows(range, bits.getBits());
+                MappedPostings postings = readMappedPostings(headerOffset, header);
+                for (LengthRange range : ranges) {
+                    postings.addRows(range, bits.getBits());
+                }
             }
         }
     }

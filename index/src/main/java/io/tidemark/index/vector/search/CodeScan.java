@@ -5,6 +5,7 @@ import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
 import io.tidemark.index.filter.LaneFilter;
 import io.tidemark.index.filter.PositionSet;
 import io.tidemark.index.filter.RowMatches;
+import io.tidemark.index.io.ProtectedRead;
 import io.tidemark.index.vector.code.QueryCode;
 import io.tidemark.index.vector.store.CodeMatrix;
 import io.tidemark.index.vector.store.ListOrder;
@@ -160,8 +161,11 @@ final class CodeScan implements TableScan {
             scannedEndBlock = endBlock;
         }
         if (matchingBlocks != 0 && minimumLevel < QueryCode.END_LEVEL) {
-            source.view().table().verifyCodes(firstBlock, matchingBlocks);
-            scanner.collectCandidates(codes, firstBlock, matchingBlocks, isMasked, queryCode, minimumLevel, candidates);
+            try (var _ = ProtectedRead.beginRead()) {
+                source.view().table().loadCodes(firstBlock, matchingBlocks);
+                scanner.collectCandidates(
+                        codes, firstBlock, matchingBlocks, isMasked, queryCode, minimumLevel, candidates);
+            }
             if (candidates.getCount() >= reportCount) {
                 collector.processCandidates();
             }

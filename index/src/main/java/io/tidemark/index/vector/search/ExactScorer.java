@@ -1,5 +1,6 @@
 package io.tidemark.index.vector.search;
 
+import io.tidemark.index.io.ProtectedRead;
 import io.tidemark.index.vector.code.VectorSpace;
 import io.tidemark.index.vector.kernel.DotProductKernels;
 import io.tidemark.index.vector.kernel.NativeMemory;
@@ -35,21 +36,24 @@ final class ExactScorer {
         long address = NativeMemory.getAddress(table.getRecords());
         long recordBytes = table.getSpace().getRecordBytes();
         table.getOrder().findRecords(buffer.rows, buffer.count, buffer.indexes);
-        table.verifyRecords(buffer.indexes, buffer.count);
-        buffer.prefetchChecksum = loadRecords(address, recordBytes, table.getSlotCount(), buffer.indexes, buffer.count);
-        if (embedding != null) {
-            DotProductKernels.computeEmbeddingProducts(
-                    address, buffer.indexes, buffer.count, embedding, buffer.dots, buffer.squaredNorms);
-            divideByNorms(buffer.dots, buffer.squaredNorms, buffer.count, buffer.scores);
-        } else {
-            for (int i = 0; i < buffer.count; i++) {
-                buffer.scores[i] = computeClientScore(address + buffer.indexes[i] * recordBytes);
+        try (var _ = ProtectedRead.beginRead()) {
+            table.loadRecords(buffer.indexes, buffer.count);
+            buffer.prefetchChecksum =
+                    prefetchRecords(address, recordBytes, table.getSlotCount(), buffer.indexes, buffer.count);
+            if (embedding != null) {
+                DotProductKernels.computeEmbeddingProducts(
+                        address, buffer.indexes, buffer.count, embedding, buffer.dots, buffer.squaredNorms);
+                divideByNorms(buffer.dots, buffer.squaredNorms, buffer.count, buffer.scores);
+            } else {
+                for (int i = 0; i < buffer.count; i++) {
+                    buffer.scores[i] = computeClientScore(address + buffer.indexes[i] * recordBytes);
+                }
             }
         }
     }
 
     /** Checks the indexes. Java has no prefetch instruction, but a short loop of independent loads overlaps the cache misses. */
-    private static int loadRecords(long address, long recordBytes, int recordCount, int[] indexes, int count) {
+    private static int prefetchRecords(long address, long recordBytes, int recordCount, int[] indexes, int count) {
         int checksum = 0;
         for (int i = 0; i < count; i++) {
             checksum += NativeMemory.getInt(address + Objects.checkIndex(indexes[i], recordCount) * recordBytes);

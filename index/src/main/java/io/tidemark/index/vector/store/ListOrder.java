@@ -3,9 +3,8 @@ package io.tidemark.index.vector.store;
 import static io.tidemark.index.vector.code.ListScores.LIST_COUNT;
 import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
 
-import io.tidemark.index.io.BlockVerifier;
+import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.io.NativeIntArray;
-import io.tidemark.index.vector.kernel.NativeMemory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -25,7 +24,7 @@ public final class ListOrder extends SlotOrder {
     private final int slotCount;
     private final int valueBytes;
     private final MemorySegment columns;
-    private final BlockVerifier verifier;
+    private final MemoryReader memoryReader;
     private final int[] firstSlots;
     /** The list of every slot that is a multiple of {@link #SAMPLE_INTERVAL}. */
     private final char[] sampledLists;
@@ -34,9 +33,9 @@ public final class ListOrder extends SlotOrder {
         this.firstRow = firstRow;
         this.slotCount = slotCount;
         valueBytes = computeValueBytes(slotCount);
-        verifier = BlockVerifier.forMemory(memory);
+        memoryReader = MemoryReader.forMemory(memory);
         firstSlots = new int[LIST_COUNT + 1];
-        Arrays.setAll(firstSlots, list -> verifier.readIntAtIndex(memory, list));
+        Arrays.setAll(firstSlots, list -> memoryReader.readIntAtIndex(memory, list));
         columns = memory.asSlice(DIRECTORY_BYTES, computeSizeBytes(slotCount) - DIRECTORY_BYTES);
         sampledLists = new char[Math.ceilDiv(slotCount, SAMPLE_INTERVAL)];
         for (int sample = 0, list = 0; sample < sampledLists.length; sample++) {
@@ -145,14 +144,12 @@ public final class ListOrder extends SlotOrder {
     }
 
     private void gatherValues(long columnOffset, int[] values, int count, int indexBase, int valueBase) {
-        long address = NativeMemory.getAddress(columns) + columnOffset;
         long stride = valueBytes;
         int length = slotCount;
         int mask = -1 >>> (Integer.SIZE - Byte.SIZE * valueBytes);
         for (int i = 0; i < count; i++) {
             long offset = Objects.checkIndex(values[i] - indexBase, length) * stride;
-            verifier.verifyRange(columns, columnOffset + offset, stride);
-            values[i] = valueBase + (NativeMemory.getInt(address + offset) & mask);
+            values[i] = valueBase + (memoryReader.readInt(columns, columnOffset + offset) & mask);
         }
     }
 

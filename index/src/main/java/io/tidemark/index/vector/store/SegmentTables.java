@@ -1,6 +1,6 @@
 package io.tidemark.index.vector.store;
 
-import io.tidemark.index.io.BlockVerifier;
+import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.vector.code.VectorSpace;
 import java.lang.foreign.MemorySegment;
@@ -18,8 +18,8 @@ public final class SegmentTables implements TableFinder {
     private final VectorTable[] tables;
 
     public SegmentTables(MemorySegment body) {
-        BlockVerifier verifier = BlockVerifier.forMemory(body);
-        int tableCount = verifier.readInt(body, body.byteSize() - Integer.BYTES);
+        MemoryReader memoryReader = MemoryReader.forMemory(body);
+        int tableCount = memoryReader.readInt(body, body.byteSize() - Integer.BYTES);
         MemorySegment directory =
                 body.asSlice(body.byteSize() - Integer.BYTES * ((long) ENTRY_INT_COUNT * tableCount + 1));
         firstRows = new int[tableCount];
@@ -27,9 +27,9 @@ public final class SegmentTables implements TableFinder {
         MemorySegment remainder = body;
         for (int i = 0, firstRow = 0; i < tableCount; i++) {
             long entry = (long) ENTRY_INT_COUNT * i;
-            int rowCount = verifier.readIntAtIndex(directory, entry);
-            VectorSpace space = new VectorSpace(verifier.readIntAtIndex(directory, entry + 1));
-            boolean isListOrdered = verifier.readIntAtIndex(directory, entry + 2) != 0;
+            int rowCount = memoryReader.readIntAtIndex(directory, entry);
+            VectorSpace space = new VectorSpace(memoryReader.readIntAtIndex(directory, entry + 1));
+            boolean isListOrdered = memoryReader.readIntAtIndex(directory, entry + 2) != 0;
             MemorySegment codes = skipSection(remainder, (long) rowCount * space.getRecordBytes());
             MemorySegment order = skipSection(codes, CodeMatrix.computeSizeBytes(space, rowCount));
             firstRows[i] = firstRow;

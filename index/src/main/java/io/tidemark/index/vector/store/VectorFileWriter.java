@@ -3,6 +3,7 @@ package io.tidemark.index.vector.store;
 import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
 
 import io.tidemark.index.io.NativeIntArray;
+import io.tidemark.index.io.ProtectedRead;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.Rows;
@@ -110,9 +111,14 @@ public final class VectorFileWriter {
         byte[] block = new byte[plan.space().getCodeCount() * BLOCK_SLOT_COUNT];
         for (int firstSlot = 0; firstSlot < plan.rowCount(); firstSlot += BLOCK_SLOT_COUNT) {
             Arrays.fill(block, (byte) 0);
-            for (int i = 0; i < Math.min(BLOCK_SLOT_COUNT, plan.rowCount() - firstSlot); i++) {
-                int record = slotRecords.applyAsInt(firstSlot + i);
-                inputs.getTable(plan.startRow() + record).getCodes().copyCodes(inputSlots.get(record), block, i);
+            try (var _ = ProtectedRead.beginRead()) {
+                for (int i = 0; i < Math.min(BLOCK_SLOT_COUNT, plan.rowCount() - firstSlot); i++) {
+                    int record = slotRecords.applyAsInt(firstSlot + i);
+                    VectorTable table = inputs.getTable(plan.startRow() + record);
+                    int slot = inputSlots.get(record);
+                    table.loadCodes(slot / BLOCK_SLOT_COUNT, 1);
+                    table.getCodes().copyCodes(slot, block, i);
+                }
             }
             output.writeBytes(block, block.length);
         }

@@ -1,6 +1,6 @@
 package io.tidemark.index.vector.store;
 
-import io.tidemark.index.io.BlockVerifier;
+import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.vector.code.ListScores;
 import io.tidemark.index.vector.code.VectorSpace;
 import java.lang.foreign.MemorySegment;
@@ -12,7 +12,7 @@ public final class VectorTable {
 
     private final VectorSpace space;
     private final MemorySegment records;
-    private final BlockVerifier verifier;
+    private final MemoryReader memoryReader;
     private final CodeMatrix codes;
     private final SlotOrder order;
 
@@ -22,7 +22,7 @@ public final class VectorTable {
     VectorTable(VectorSpace space, MemorySegment records, CodeMatrix codes, SlotOrder order) {
         this.space = space;
         this.records = records.asSlice(0, (long) order.getPositionCount() * space.getRecordBytes());
-        this.verifier = BlockVerifier.forMemory(records);
+        this.memoryReader = MemoryReader.forMemory(records);
         this.codes = codes;
         this.order = order;
     }
@@ -81,24 +81,24 @@ public final class VectorTable {
     public void readRecord(int row, byte[] destination, int destinationOffset) {
         int recordBytes = space.getRecordBytes();
         long start = (long) order.countRowsBelow(row) * recordBytes;
-        verifier.copyBytes(records, start, destination, destinationOffset, recordBytes);
+        memoryReader.copyBytes(records, start, destination, destinationOffset, recordBytes);
     }
 
-    /** Call it before reading the records at {@code indexes[0, count)} in place. */
-    public void verifyRecords(int[] indexes, int count) {
+    /** Makes the records at {@code indexes[0, count)} readable in place, within the thread's protected read. */
+    public void loadRecords(int[] indexes, int count) {
         long recordBytes = space.getRecordBytes();
         for (int i = 0; i < count; i++) {
-            verifier.verifyRange(records, indexes[i] * recordBytes, recordBytes);
+            memoryReader.loadRange(records, indexes[i] * recordBytes, recordBytes);
         }
     }
 
-    /** Call it before reading codes in place. Bit 0 of {@code blocks} stands for {@code firstBlock}. */
-    public void verifyCodes(int firstBlock, long blocks) {
+    /** As {@link #loadRecords}, for codes. Bit 0 of {@code blocks} stands for {@code firstBlock}. */
+    public void loadCodes(int firstBlock, long blocks) {
         long blockBytes = codes.getBlockBytes();
         for (long remaining = blocks; remaining != 0; ) {
             int start = Long.numberOfTrailingZeros(remaining);
             int count = Long.numberOfTrailingZeros(~(remaining >>> start));
-            verifier.verifyRange(codes.memory(), (firstBlock + start) * blockBytes, count * blockBytes);
+            memoryReader.loadRange(codes.memory(), (firstBlock + start) * blockBytes, count * blockBytes);
             // Clears the lowest run of set bits.
             remaining &= remaining + Long.lowestOneBit(remaining);
         }

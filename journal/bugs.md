@@ -9,7 +9,6 @@ and D numbers are disagreements between documents.
 |---|---|---|
 | `store_copy_outlasts_erasure_delay`, under a tight `max_erasure_delay`; it conflicts with P9 | `CheckpointWriterTest` | [entry](slow-store-copy.md) |
 | `import_older_delete_wins`, the rest: rows that an earlier release imported; no fix is possible | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
-| K13, the rest: bytes that change back within one search without a write to the file | `OpenFileDamageTest` | [entry](k13-open-file-damage.md) |
 | K8, below half of the minimum free space | `LocalObjectStoreTest` | [entry](k8-linked-cache-copy.md) |
 | K35: a lost segment delays erasure | `DamageRecordsTest` | [entry](k35-lost-segment-delays-erasure.md) |
 | K23, the rest: an earlier release's segment that is lost before its rewrite; no fix is possible | `LostSegmentTest` | [entry](lost-segment-refuses-later-collections.md) |
@@ -436,5 +435,5 @@ New leads, not followed up:
 
 ## Documents
 
-D1 to D11 are settled, D8 in the documents alone. The rest of K13 still limits D5. Some tests and limits are
+D1 to D11 are settled, D8 in the documents alone. D5 [assumes ECC memory](verify-once.md). Some tests and limits are
 [less strict than in 0.4.0](second-reading-of-changed-tests.md).

@@ -6,6 +6,7 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.cli.exporter.RenewedPin;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.index.migration.LegacySegments;
 import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
@@ -81,6 +82,10 @@ public final class CheckpointWaiter implements BackupCopier.CheckpointSource {
     /** Returns why the checkpoint's {@code snapshot_ts} is not a complete snapshot from {@code requiredTs} on. */
     static Optional<String> findBlocker(Checkpoint checkpoint, long requiredTs) {
         for (PartitionManifest manifest : checkpoint.getManifestsList()) {
+            if (LegacySegments.hasLegacySegment(manifest)) {
+                return Optional.of("partition " + manifest.getPartition()
+                        + " still has segments of release 0.3.0, which recover cannot read");
+            }
             if (manifest.getFlushedTs() < requiredTs) {
                 return Optional.of(
                         "partition " + manifest.getPartition() + " has flushed only " + manifest.getFlushedTs());

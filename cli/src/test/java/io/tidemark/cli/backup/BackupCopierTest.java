@@ -244,6 +244,9 @@ class BackupCopierTest {
                 .hasValue("'tickets' was published after the oldest flush");
         assertThat(CheckpointWaiter.findBlocker(checkpoint.setGcHorizonTs(21).build(), 20))
                 .hasValue("partition 1 no longer has snapshot 20");
+        checkpoint.getManifestsBuilder(1).addSegmentsBuilder().addFilesBuilder().setExtension("rows");
+        assertThat(CheckpointWaiter.findBlocker(checkpoint.build(), 20).orElseThrow())
+                .contains("segments of release 0.3.0");
     }
 
     /** Advances the cluster by a second, in which it comes to have only these segments and deletes all other objects. */

@@ -7,7 +7,6 @@ and D numbers are disagreements between documents.
 
 | Bug | Test | Journal |
 |---|---|---|
-| `store_copy_outlasts_erasure_delay`, under a tight `max_erasure_delay`; it conflicts with P9 | `CheckpointWriterTest` | [entry](slow-store-copy.md) |
 | `import_older_delete_wins`, the rest: rows that an earlier release imported; no fix is possible | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
 | K8, below half of the minimum free space | `LocalObjectStoreTest` | [entry](k8-linked-cache-copy.md) |
 | K35: a lost segment delays erasure | `DamageRecordsTest` | [entry](k35-lost-segment-delays-erasure.md) |
@@ -297,6 +296,8 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 
 | Bug | Journal |
 |---|---|
+| `store_copy_outlasts_erasure_delay`: `backup` completes such a copy; one made by hand can still lack segments | [entry](backup-and-recover.md) |
+| An interrupted `recover` served part of a collection, and `--overwrite` mixed histories | [entry](backup-and-recover.md) |
 | Text conditions emptied the vector window; a lane of weight 0 added hits; a listing ended after 100 matches | [entry](hybrid-conditions.md) |
 | A suspended broker could answer stale | [entry](suspended-broker.md) |
 | HTTPS connections waited for reverse DNS | [entry](https-waits-for-reverse-dns.md) |

@@ -39,7 +39,7 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
         }
         if (!expected.intermittent()) {
             throw new AssertionError("The test of bug " + expected.bug()
-                    + " passes: remove @ExpectedFailure and the bug's line in the README's known issues");
+                    + " passes: remove @ExpectedFailure and the bug's line in docs/known-issues.md");
         }
         System.out.println("The test of intermittent bug " + expected.bug() + " passed in this run");
     }

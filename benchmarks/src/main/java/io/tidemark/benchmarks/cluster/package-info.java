@@ -1,4 +1,4 @@
-/** Starts a local cluster and injects process faults, using only the command line and {@code cluster.json}. */
+/** The clusters of benchmarks: a real one, controlled through the command line and {@code cluster.json}, and a simulated view. */
 @NullMarked
 package io.tidemark.benchmarks.cluster;
 

@@ -9,6 +9,7 @@ import io.tidemark.api.log.LogClient;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.benchmarks.cluster.SimulatedView;
 import io.tidemark.broker.Broker;
 import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeConfig;

@@ -2,6 +2,7 @@ package io.tidemark.benchmarks.fanout;
 
 import com.google.common.base.Joiner;
 import io.tidemark.api.proto.Assignment;
+import io.tidemark.benchmarks.cluster.SimulatedView;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.benchmarks.DurationConverter;
+import io.tidemark.benchmarks.cluster.SimulatedView;
 import io.tidemark.benchmarks.goodput.LatencyDistribution;
 import io.tidemark.benchmarks.goodput.LatencySummary;
 import io.tidemark.benchmarks.replay.QueryLabels;

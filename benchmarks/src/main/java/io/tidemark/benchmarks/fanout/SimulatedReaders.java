@@ -8,6 +8,7 @@ import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.api.proto.ReaderProgress;
+import io.tidemark.benchmarks.cluster.SimulatedView;
 import io.tidemark.node.EventLoop;
 import io.tidemark.reader.rpc.Call;
 import io.tidemark.reader.rpc.ReaderRpcService;

@@ -6,7 +6,7 @@ import io.tidemark.api.proto.Lane;
 import io.tidemark.benchmarks.DurationConverter;
 import io.tidemark.benchmarks.cluster.CpuAssignment;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
-import io.tidemark.benchmarks.fanout.SimulatedView;
+import io.tidemark.benchmarks.cluster.SimulatedView;
 import io.tidemark.benchmarks.goodput.GoodputSearch;
 import io.tidemark.benchmarks.goodput.LatencySummary;
 import io.tidemark.benchmarks.partition.MergerTraffic.PartitionCalls;

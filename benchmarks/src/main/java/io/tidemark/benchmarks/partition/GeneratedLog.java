@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Operation;
-import io.tidemark.benchmarks.fanout.SimulatedView;
+import io.tidemark.benchmarks.cluster.SimulatedView;
 import io.tidemark.benchmarks.workload.Tenant;
 import java.time.Duration;
 import java.util.ArrayList;

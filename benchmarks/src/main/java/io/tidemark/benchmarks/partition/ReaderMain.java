@@ -9,7 +9,7 @@ import io.tidemark.api.log.LogClient;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.PartitionManifest;
-import io.tidemark.benchmarks.fanout.SimulatedView;
+import io.tidemark.benchmarks.cluster.SimulatedView;
 import io.tidemark.client.Json;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;

@@ -5,7 +5,7 @@ import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
-import io.tidemark.benchmarks.fanout.SimulatedView;
+import io.tidemark.benchmarks.cluster.SimulatedView;
 import io.tidemark.client.Json;
 import io.tidemark.exchange.GrpcLink;
 import io.tidemark.exchange.SystemScheduler;

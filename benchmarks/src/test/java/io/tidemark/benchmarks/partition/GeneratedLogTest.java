@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.Mutation;
-import io.tidemark.benchmarks.fanout.SimulatedView;
+import io.tidemark.benchmarks.cluster.SimulatedView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

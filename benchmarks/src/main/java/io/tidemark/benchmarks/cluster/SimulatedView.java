@@ -1,4 +1,4 @@
-package io.tidemark.benchmarks.fanout;
+package io.tidemark.benchmarks.cluster;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.ClusterView;
@@ -19,7 +19,7 @@ public record SimulatedView(int partitionCount, List<Assignment> assignments, Ma
     /** The controller's interval under sustained writes. */
     public static final long CUT_INTERVAL_MICROS = 40_000;
 
-    SimulatedView(int partitionCount, List<Assignment> assignments) {
+    public SimulatedView(int partitionCount, List<Assignment> assignments) {
         this(partitionCount, assignments, Map.of());
     }
 

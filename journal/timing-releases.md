@@ -1,0 +1,79 @@
+# One command that times any release
+
+## Problem
+
+Each release since 0.3.0 was slower than the one before, and that was noticed only at its end. `benchmarks/compare --peer release` takes about an hour.
+`benchmarks/rate-ladder` is quick, but each version brings its own replayer, and two gates are skipped. Nothing showed the batch sizes that readers run.
+
+## Options
+
+| Question | Tried first | Chosen |
+|---|---|---|
+| Client | The Java client. 0.3.0 refused 20% to 65% of the queries on under 2 busy cores, which looked like overload: it does not know `max_response_bytes` in a batch. A later client's `commit_deadline_ts` failed every write. | A small HTTP client in the benchmark, with one request a call or fixed 5 ms batches. |
+| Reference | Built after the load. The cluster was loaded and the reference ready after 58 to 169 s. | Built during the load and the warm-up. The load ends after 47 to 86 s. |
+| Answer checks | After each trial. The same check now takes 28 to 50 s for one collection of 1M documents, as long as a trial. | Once, for the best trial, and 16 answers of each other one. |
+| Search | Not tried: bisection with 80 s trials from a cold start allows four of them. | A staircase of 14 trials of 5 s, which is also the warm-up, then trials of 40 s. |
+
+Short trials alone would not do: their estimate was 0.91 to 1.72 times the goodput. A 40 s trial had at least 5 merges.
+I expected a failed short trial to mean overload, but a cold 0.3.0 failed five in a row, down to 242 queries/s, and later held 1,532.
+So the first six do not shrink the step.
+
+## Baselines
+
+AMD EPYC family 25 model 1 (no VBMI), 32 virtual CPUs, otherwise idle. Two rows ran side by side, each with 8 CPUs for the cluster and 8 for the replayer.
+Seed 1. The versions alternated, but **each line is a single run**. "0.5.0+" is `59c73b92`: 0.5.0 with bug fixes and the reader metrics, still verifying blocks in
+each search. Host wait is the time for which the 32 CPUs waited for the host, in the whole run of two rows. No sampled answer was wrong.
+
+| Row | Requests | Version | Goodput | Failed at | p99, ms | Core-µs: all | Vector | Keyword | Broker | Log | Indexer | Host wait, s |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `whole-corpus` | plain | 0.3.0 | 1,532 | 1,568 | 148 | 3,795 | 2,174 | 661 | 619 | 222 | 119 | 13.1 |
+| | | 0.5.0+ | 775 | 812 | 117 | 9,693 | 5,251 | 2,336 | 1,205 | 741 | 159 | 5.9 |
+| | batches | 0.3.0 | 1,609 | 1,649 | 143 | 3,592 | 2,268 | 637 | 386 | 217 | 84 | 2.3 |
+| | | 0.5.0+ | 677 | 709 | 92 | 9,626 | 5,222 | 2,378 | 985 | 866 | 175 | 4.1 |
+| `real-text` | plain | 0.3.0 | 1,197 | 1,227 | 122 | 4,838 | 2,273 | 1,306 | 806 | 305 | 148 | 13.1 |
+| | | 0.5.0+ | 613 | 628 | 101 | 12,122 | 5,501 | 3,925 | 1,456 | 976 | 264 | 5.9 |
+| | batches | 0.3.0 | 1,183 | 1,211 | 122 | 4,706 | 2,351 | 1,373 | 507 | 320 | 155 | 2.3 |
+| | | 0.5.0+ | 644 | 660 | 116 | 10,590 | 4,548 | 3,713 | 1,099 | 924 | 307 | 4.1 |
+| `tenants` | plain | 0.3.0 | 3,562 | 4,233 | 42 | 1,380 | 322 | 355 | 468 | 122 | 114 | 4.3 |
+| | | 0.5.0+ | 2,631 | 2,769 | 99 | 2,645 | 786 | 782 | 625 | 213 | 238 | 32.3 |
+| `200-partitions` | plain | 0.3.0 | 253 | 260 | 143 | 19,996 | 10,081 | 5,682 | 1,618 | 1,575 | 1,041 | 4.3 |
+| | | 0.5.0+ | 116 | 119 | 108 | 47,933 | 21,239 | 15,681 | 3,213 | 5,095 | 2,705 | 32.3 |
+
+A run of two rows took 410 to 447 s. On `tenants`, 0.3.0 failed 4,233 only in write acknowledgments, so its goodput is known to within 19%.
+
+| 0.5.0+ at its goodput, plain | Vector batch | Keyword batch | Fetch batch | Vector wait, ms | Vector round, ms | Keyword round, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| `whole-corpus` | 2.9 | 1.4 | 2.9 | 2.8 | 31.7 | 9.5 |
+| `real-text` | 2.1 | 1.0 | 2.3 | 1.8 | 23.1 | 12.5 |
+| `tenants` | 1.1 | 1.1 | 1.1 | 2.2 | 8.4 | 8.9 |
+| `200-partitions` | 1.1 | 1.0 | 1.2 | 1.9 | 26.8 | 18.3 |
+
+Even with 7.5 of 8 cores busy, a vector batch has under 3 queries, because a call waits under 3 ms for a worker. The scan needs about 16 to be cheap.
+
+### Quick runs
+
+These came first, on the same kind of machine, with 0.5.0 and the metrics. They used the Java client, so three lines show its refused batches and are no cost figures.
+
+| Row, rate | Requests | 0.3.0: core-µs; p50, p99 in ms | Host wait, s | 0.5.0 | Host wait, s |
+|---|---|---|--:|---|--:|
+| `whole-corpus`, 500 | Java client | 48% refused | 0.4 | 10,617; 19, 47 | 4.9 |
+| `real-text`, 300 | Java client | 20% refused | 0.4 | 12,494; 11, 26 | 4.9 |
+| `tenants`, 1,000 | Java client | 65% refused | 2.0 | 3,555; 9, 19 | 1.8 |
+| `200-partitions`, 50 | Java client | 56,507; 24, 64 | 2.0 | 73,480; 25, 66 | 1.8 |
+| `whole-corpus`, 500 | plain | 5,567; 35, 63 | 5.1 | 12,037; 17, 50 | 1.7 |
+| `real-text`, 300 | plain | 7,568; 27, 49 | 5.1 | 13,206; 11, 24 | 1.7 |
+
+After 60 s of warm-up, the JIT compilers still took 3% to 18% of the CPU time, so the output lists their part.
+
+## One full reader
+
+`benchmarks/partition` assembles a reader's parts in the client's process, is closed-loop and has no concurrent writes. A real cluster would have to
+load 30M documents through its log. `benchmarks/full-reader` instead starts `ReaderServer` itself in a child process, on prebuilt segments, with a simulated
+controller and log. It therefore follows any change to the reader's scheduler. It has no flushes and no manifest changes.
+
+**It has not run at 15M documents.** With `--documents 1000000 --reader-cores 3 --duration 3s` on a busy Xeon (model 207), one run found 3,234 keyword searches a
+second at 0.43 core-ms, and 1,219 vector searches at 1.6.
+
+## Deleted
+
+`bench rounds` ([its results](one-wide-round.md)) and `benchmarks/release-0.3.0` were last in commit `f9fa9029`.

@@ -21,7 +21,7 @@ So the first six do not shrink the step.
 ## Baselines
 
 AMD EPYC family 25 model 1 (no VBMI), 32 virtual CPUs, otherwise idle. Two rows ran side by side, each with 8 CPUs for the cluster and 8 for the replayer.
-Seed 1. The versions alternated, but **each line is a single run**. "0.5.0+" is `59c73b92`: 0.5.0 with bug fixes and the reader metrics, still verifying blocks in
+Seed 1. The versions alternated, but **each line is a single run**. "0.5.0+" is `58be4f99` plus the reader metrics: 0.5.0 with bug fixes, still verifying blocks in
 each search. Host wait is the time for which the 32 CPUs waited for the host, in the whole run of two rows. No sampled answer was wrong.
 
 | Row | Requests | Version | Goodput | Failed at | p99, ms | Core-µs: all | Vector | Keyword | Broker | Log | Indexer | Host wait, s |

@@ -1,6 +1,7 @@
 package io.tidemark.index.keyword;
 
 import io.tidemark.index.keyword.block.BlockSnapshot;
+import io.tidemark.index.keyword.segment.FieldViews;
 import io.tidemark.index.keyword.segment.KeywordFile;
 import io.tidemark.index.keyword.segment.SegmentBlock;
 import io.tidemark.index.spi.Rows;
@@ -21,7 +22,10 @@ final class SegmentIndex extends KeywordIndex {
     }
 
     void prepareLargeBlocks() {
-        file.streamCollectionIds(MIN_PREPARED_ROW_COUNT).forEach(this::processEndedRows);
+        file.streamCollectionIds(MIN_PREPARED_ROW_COUNT).forEach(collectionId -> {
+            processEndedRows(collectionId);
+            listBlocks(collectionId).forEach(block -> FieldViews.prepareViews(collectionId, block));
+        });
     }
 
     @Override

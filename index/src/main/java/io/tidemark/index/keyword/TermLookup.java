@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.TextFields;
 import io.tidemark.index.keyword.block.BlockSnapshot;
 import io.tidemark.index.keyword.block.BlockTerms;
+import io.tidemark.index.keyword.segment.FieldViews;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.PartitionSources;
@@ -35,6 +36,9 @@ final class TermLookup {
             List<ByteString> terms,
             int fieldMask,
             @Nullable StatisticsCounter counter) {
+        if (fieldMask != TextFields.ALL_FIELDS) {
+            FieldViews.recordSearch(collectionId, fieldMask);
+        }
         List<BlockSnapshot> snapshots = new ArrayList<>();
         List<IntFunction<ByteString>> textReaders = new ArrayList<>();
         for (PartitionSources<KeywordIndex> partition : partitions) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,15 +84,14 @@ final class DocumentConditions {
     /** The stored token ids decide a phrase of several spaced words in plain text, which is faster than analyzing the text again. */
     private boolean containsPhrase(int index, ReferencePhrase phrase, int[] unitIds) {
         DocumentVersion version = snapshot.getLiveVersion(index);
-        if (version.texts() != null) {
-            return (phrase.hasUnspacedRun()
-                            || Arrays.stream(unitIds).allMatch(id -> containsTokens(index, new int[] {id})))
-                    && version.listTexts().stream().anyMatch(field -> phrase.matchesText(query.analyzer(), field));
+        Predicate<String> hasPhrase = text -> phrase.matchesText(query.analyzer(), text);
+        if (phrase.hasUnspacedRun()) {
+            return version.listTexts().stream()
+                    .anyMatch(text -> !ReferenceFolding.isAscii(text) && hasPhrase.test(text));
         }
-        String text = version.text();
-        return phrase.hasUnspacedRun()
-                ? !ReferenceFolding.isAscii(text) && phrase.matchesText(query.analyzer(), text)
-                : containsTokens(index, unitIds) && (unitIds.length > 1 || phrase.matchesText(query.analyzer(), text));
+        return containsTokens(index, unitIds)
+                && ((unitIds.length > 1 && version.texts() == null)
+                        || version.listTexts().stream().anyMatch(hasPhrase));
     }
 
     private boolean containsTokens(int index, int[] phrase) {

@@ -136,8 +136,8 @@ public final class ReferenceCollection {
         byte[] zeroVector = ReferenceEmbedding.embedTokens(List.of());
         for (int row = projected.getRowCount(); row < table.getRowCount(); row++) {
             DocumentVersion version = table.getVersion(row).retainTexts(searchFields);
-            projected.appendVersion(
-                    version, encodeTokens(listWeightedTokens(Objects.requireNonNull(version.texts()))), 0, zeroVector);
+            int[] ids = encodeTokens(listWeightedTokens(Objects.requireNonNull(version.texts())));
+            projected.appendVersion(version, ids, ids.length, zeroVector);
         }
         return projected.selectRows(table.takeSnapshot(snapshotTs).liveRows());
     }
@@ -162,8 +162,9 @@ public final class ReferenceCollection {
         Map<String, String> texts = document.texts();
         List<ReferenceToken> tokens =
                 texts == null ? ReferenceTokenizer.analyzeText(analyzer, document.text()) : listWeightedTokens(texts);
+        // The words of each field are consecutive somewhere among the tokens, so they preselect documents for a phrase.
         int positionCount =
-                texts == null ? ReferenceToken.listPositionalTerms(tokens).size() : 0;
+                texts == null ? ReferenceToken.listPositionalTerms(tokens).size() : tokens.size();
         int[] ids = encodeTokens(tokens);
         byte[] vector = ReferenceEmbedding.embedTokens(
                 ReferenceTokenizer.tokenizeText(texts == null ? document.text() : String.join("\n", texts.values())));

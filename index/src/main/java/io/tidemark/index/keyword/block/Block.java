@@ -86,8 +86,8 @@ public abstract class Block {
     public abstract @Nullable Postings[] findTerms(TermBatch keys, LengthRange[] ranges);
 
     /**
-     * Sets the bits of the rows below {@code bits.length()} that have a term with {@code prefix}. Returns the number of
-     * such terms.
+     * Sets the bits of the rows below {@code bits.length()} that have a term with {@code prefix}. Returns the cost, in
+     * terms read.
      */
     public abstract int addPrefixRows(ByteString prefix, FixedBitSet bits);
 

@@ -11,7 +11,7 @@ import org.apache.lucene.util.FixedBitSet;
 final class PrefixExpansion {
     private static final int ENTRY_OVERHEAD_BYTES = 192;
 
-    /** The rows of a prefix with fewer terms in a block are found again each time. */
+    /** The rows of a prefix that costs fewer terms in a block are found again each time. */
     private static final int MIN_CACHED_TERM_COUNT = 512;
 
     /** The rows of short prefixes, shared by the process. Entries of closed segments reference no file, and age out. */

@@ -7,7 +7,6 @@ import io.tidemark.index.keyword.block.FieldTerms;
 import io.tidemark.index.keyword.block.TermCursor;
 import io.tidemark.index.keyword.postings.ArrayPostings;
 import io.tidemark.index.keyword.postings.LengthRange;
-import io.tidemark.index.keyword.postings.PostingBuffer;
 import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.memory.Prefetcher;
@@ -131,12 +130,11 @@ final class HeadFieldView extends Block {
         @Nullable Postings[] postings = new Postings[keys.count];
         for (int term = 0; term < keys.count; term++) {
             List<Postings> fieldPostings = fields.findPostings(keys.copyBytes(term), ranges);
-            if (fieldPostings.size() == 1) {
-                postings[term] = fieldPostings.getFirst();
-            } else if (!fieldPostings.isEmpty()) {
-                PostingBuffer sums = new PostingBuffer();
-                FieldTerms.visitSums(fieldPostings, ranges, sums::appendPostings);
-                postings[term] = new ArrayPostings(sums, ranges, FieldTerms.findCounterIndex(fieldPostings));
+            int counterIndex = FieldTerms.findCounterIndex(fieldPostings);
+            for (Postings addend : fieldPostings) {
+                postings[term] = postings[term] instanceof ArrayPostings sums
+                        ? ArrayPostings.sumPostings(sums, (ArrayPostings) addend, ranges[0], counterIndex)
+                        : addend;
             }
         }
         return postings;

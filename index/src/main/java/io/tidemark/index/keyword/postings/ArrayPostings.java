@@ -74,6 +74,49 @@ public final class ArrayPostings extends Postings {
         }
     }
 
+    /** Returns postings with the sum of each row's frequencies, for a block with only {@code range}. */
+    public static ArrayPostings sumPostings(
+            ArrayPostings left, ArrayPostings right, LengthRange range, int counterIndex) {
+        int[] sums = new int[left.rowCount + right.rowCount];
+        int count = 0;
+        int leftIndex = left.getCountedStart(range);
+        int rightIndex = right.getCountedStart(range);
+        int leftEnd = leftIndex + left.rowCount;
+        int rightEnd = rightIndex + right.rowCount;
+        while (leftIndex < leftEnd && rightIndex < rightEnd) {
+            int leftPosting = left.postings[leftIndex];
+            int rightPosting = right.postings[rightIndex];
+            // Each mask is -1 if its side has the lower row or the same one. A branch would be mispredicted half of the
+            // time.
+            int leftMask = ~(getRow(rightPosting) - getRow(leftPosting)) >> 31;
+            int rightMask = ~(getRow(leftPosting) - getRow(rightPosting)) >> 31;
+            int frequency = getFrequency(leftPosting & leftMask) + getFrequency(rightPosting & rightMask);
+            sums[count++] = createPosting(
+                    getRow((leftPosting & leftMask) | (rightPosting & rightMask)),
+                    Math.min(frequency, SATURATED_FREQUENCY));
+            leftIndex -= leftMask;
+            rightIndex -= rightMask;
+        }
+        System.arraycopy(left.postings, leftIndex, sums, count, leftEnd - leftIndex);
+        count += leftEnd - leftIndex;
+        System.arraycopy(right.postings, rightIndex, sums, count, rightEnd - rightIndex);
+        count += rightEnd - rightIndex;
+        int maxFrequency = Math.min(left.getMaxFrequency(range) + right.getMaxFrequency(range), SATURATED_FREQUENCY);
+        return new ArrayPostings(
+                sums,
+                0,
+                count,
+                maxFrequency,
+                counterIndex,
+                row -> left.findExactFrequency(range, row) + right.findExactFrequency(range, row));
+    }
+
+    private int findExactFrequency(LengthRange range, int row) {
+        int[] frequency = {0};
+        findExactFrequencies(range, new int[] {row}, 1, frequency, 0);
+        return frequency[0];
+    }
+
     /** {@code row} is relative to its range. */
     public static int createPosting(int row, int saturatedFrequency) {
         return (row << Byte.SIZE) | saturatedFrequency;

@@ -28,6 +28,9 @@ final class FieldViewTerms implements SegmentTerms {
 
     private static final int MIN_ENCODED_POSTING_COUNT = 64;
 
+    /** Renumbering this many rows costs about as much as reading one term of a prefix. */
+    private static final int RENUMBERED_ROWS_PER_TERM = 2;
+
     private final SegmentBlock stored;
     private final LengthRange[] storedRanges;
     private final FieldTerms fields;
@@ -119,7 +122,7 @@ final class FieldViewTerms implements SegmentTerms {
         while (rows.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
             bits.set(view.fromRank(stored.toRank(rows.docID())));
         }
-        return termCount;
+        return termCount + storedRows.cardinality() / RENUMBERED_ROWS_PER_TERM;
     }
 
     @Override

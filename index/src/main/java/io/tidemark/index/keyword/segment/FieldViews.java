@@ -16,7 +16,10 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.ByteBuffersIndexOutput;
 import org.apache.lucene.store.IndexOutput;
@@ -28,9 +31,11 @@ import org.jspecify.annotations.Nullable;
  * their lengths in its fields, so a search prunes it as it does a stored block. Entries of closed segments are never read, and age
  * out. See journal/text-fields.md.
  */
-final class FieldViews {
+public final class FieldViews {
     private static final long MAX_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 8;
     private static final Duration MAX_IDLE_TIME = Duration.ofHours(1);
+    private static final int MAX_RECENT_MASK_COUNT = 4;
+    private static final int MAX_RECENT_COLLECTION_COUNT = 10_000;
     private static final int VIEW_OVERHEAD_BYTES = 2048;
     private static final int VIEW_BYTES_PER_ROW = 8;
     private static final int POSTINGS_OVERHEAD_BYTES = 384;
@@ -43,6 +48,13 @@ final class FieldViews {
             + key.token().size()
             + postings.getCountedBytes()
             + postings.getSingleBytes());
+
+    /** By collection id, the last few field masks that its searches have used. */
+    private static final Cache<Long, List<Integer>> RECENT_MASKS = Caffeine.newBuilder()
+            .maximumSize(MAX_RECENT_COLLECTION_COUNT)
+            .expireAfterAccess(MAX_IDLE_TIME)
+            .executor(Runnable::run)
+            .build();
 
     private record ViewKey(long blockId, int fieldMask) {}
 
@@ -60,6 +72,32 @@ final class FieldViews {
                 .expireAfterAccess(MAX_IDLE_TIME)
                 .executor(Runnable::run)
                 .build();
+    }
+
+    public static void recordSearch(long collectionId, int fieldMask) {
+        List<Integer> masks = RECENT_MASKS.get(collectionId, _ -> List.of());
+        if (!masks.contains(fieldMask)) {
+            RECENT_MASKS.put(
+                    collectionId,
+                    Stream.concat(Stream.of(fieldMask), masks.stream())
+                            .limit(MAX_RECENT_MASK_COUNT)
+                            .toList());
+        }
+    }
+
+    /** Derives the views of a new block that recent searches of its collection would use, so that the next ones need not wait. */
+    public static void prepareViews(long collectionId, SegmentBlock stored) {
+        try {
+            for (int fieldMask : Objects.requireNonNullElse(
+                    RECENT_MASKS.policy().getIfPresentQuietly(collectionId), List.<Integer>of())) {
+                var _ = getView(stored, fieldMask);
+            }
+        } catch (TidemarkException e) {
+            // A lack of direct memory must not fail the segment, which serves other searches without the views.
+            if (e.getCode() != ErrorCode.OVERLOADED) {
+                throw e;
+            }
+        }
     }
 
     static SegmentBlock getView(SegmentBlock stored, int fieldMask) {

@@ -108,7 +108,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [log/stalled_leader_disk](stalled-leader-disk.md) | `LeaderProgressTest` |
 | [log/timestamps_lag_after_outage](timestamps-lag-after-outage.md) | `ClockFailoverTest` |
 | [log/wait_healthy_with_reader_and_indexer](wait-healthy-with-reader-and-indexer.md) | `ClusterHealthTest` |
-| [operator/accepted_loss_client_versions](accepted-loss-client-versions.md) | `SegmentLossTest` |
+| [operator/accepted_loss_client_versions](accepted-loss-client-versions.md) | `accept-loss` is [deleted](checkpoint-repair.md); `SegmentLossTest` |
 | [operator/cluster_up_kills_cluster_with_lost_segment](cluster-up-kills-cluster-with-lost-segment.md) | `OperatorCommandsTest` |
 | [operator/controller_outage_during_restore_truncates_log](controller-outage-during-restore-truncates-log.md) | `LogRetentionTest` |
 | [operator/drop_does_not_free_full_store](drop-does-not-free-full-store.md) | `IndexerDiskSpaceTest` |
@@ -126,7 +126,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [operator/recent_backup_after_backlog](recent-backup-after-backlog.md) | `ControllerSimulationTest`, `LogRetentionTest` |
 | [operator/recover_after_repair_omits_documents](recover-after-repair-omits-documents.md) | `RecoveryPointTest`, `HistoryRepairTest` |
 | [operator/recover_reports_old_timestamp](recover-reports-old-timestamp.md) | `CheckpointWriterTest` |
-| [operator/repair_after_loss_deletes_documents](repair-after-loss-deletes-documents.md) | `SegmentLossTest` |
+| [operator/repair_after_loss_deletes_documents](repair-after-loss-deletes-documents.md) | `accept-loss` is [deleted](checkpoint-repair.md); `SegmentLossTest` |
 | [operator/restore_keeps_reader_runs](restore-keeps-reader-runs.md) | `DeltaCheckpointTest` |
 | [operator/restore_loses_history_only_output](restore-loses-history-only-output.md) | `HistoryRepairTest` |
 | [operator/restore_loses_merged_history](restore-loses-merged-history.md) | `HistoryRepairTest` |
@@ -150,9 +150,12 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 
 | Bug | Tests |
 |---|---|
-| [accepted_loss_applies_rejected_upsert](accepted-loss-applies-rejected-upsert.md) | `SegmentLossTest` |
-| [accepted_loss_drops_unlisted_patches](accepted-loss-drops-unlisted-patches.md) | `SegmentLossTest` |
-| [accepted_loss_revives_versioned_deletes](accepted-loss-revives-versioned-deletes.md) | `SegmentLossTest` |
+| [restore_deletes_the_backup](checkpoint-repair.md), and the lead of two old copies | `CheckpointRepairTest`, `StoreFaultSimulationTest` |
+| [restore_before_loss_drops_patched_documents, accepted_loss_drops_surviving_versions, pinned_log_repair_undoes_loss, and the rest of restore_across_upgrade_loses_history](checkpoint-repair.md) | `SegmentLossTest`, `LostSegmentWriteTest`, `DamagedStoreTest` |
+| [unreadable_copy_of_lost_object](unreadable-cached-file.md) | `UnreadableCopyTest` |
+| [accepted_loss_applies_rejected_upsert](accepted-loss-applies-rejected-upsert.md) | `accept-loss` is [deleted](checkpoint-repair.md); `SegmentLossTest` |
+| [accepted_loss_drops_unlisted_patches](accepted-loss-drops-unlisted-patches.md) | `accept-loss` is [deleted](checkpoint-repair.md); `SegmentLossTest` |
+| [accepted_loss_revives_versioned_deletes](accepted-loss-revives-versioned-deletes.md) | `accept-loss` is [deleted](checkpoint-repair.md); `SegmentLossTest` |
 | [backlog_never_frees_full_disk](backlog-never-frees-full-disk.md) | `LogRetentionTest` |
 | [batch_bodies_bypass_collection_share](batch-bodies-bypass-collection-share.md) | `StalledClientTest` |
 | [batch_holds_finished_permits](batch-holds-finished-permits.md) | `StalledClientTest` |
@@ -183,7 +186,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [full_disk_empties_raft_meta](full-disk-empties-raft-meta.md) | `TermFileTest` |
 | [full_log_node_never_rejoins](full-log-node-never-rejoins.md) | `FullDiskRecoveryTest` |
 | [full_stop_ends_log_hold](full-stop-ends-log-hold.md) | `LogRetentionTest` |
-| [history_repair_revives_deleted_documents](history-repair-revives-deleted-documents.md) | `SegmentLossTest` |
+| [history_repair_revives_deleted_documents](history-repair-revives-deleted-documents.md) | `accept-loss` is [deleted](checkpoint-repair.md); `SegmentLossTest` |
 | [hung_indexer_disk_keeps_partitions](hung-indexer-disk-keeps-partitions.md) | `FlushMonitorTest` |
 | [hung_member_blocks_replacement](hung-member-blocks-replacement.md) | `GroupCoordinatorTest` |
 | [idle_compaction_passes_restore_check](idle-compaction-passes-restore-check.md) | `ShardComparisonTest`, `DiskRestoreTest` |
@@ -250,7 +253,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [response_encoding_blocks_broker](response-encoding-blocks-broker.md) | `ClientConnectionTest` |
 | [restarted_indexer_deletes_last_copy](restarted-indexer-deletes-last-copy.md) | `StoreRepairTest` |
 | [restore_across_upgrade_loses_history](restore-across-upgrade-loses-history.md) | `HistoryRepairTest` |
-| [restore_after_accepted_loss](restore-after-accepted-loss.md) | `SegmentLossTest` |
+| [restore_after_accepted_loss](restore-after-accepted-loss.md) | `accept-loss` is [deleted](checkpoint-repair.md); `SegmentLossTest` |
 | [restore_at_new_location_never_ends](restore-at-new-location-never-ends.md) | `UnusableCacheTest` |
 | [restore_with_slow_clock](restore-with-slow-clock.md) | `RollbackGuardTest` |
 | [restore_with_truncated_objects](restore-with-truncated-objects.md) | `StoreInventoryTest` |
@@ -260,7 +263,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [rolling_upgrade_cjk_phrases](rolling-upgrade-cjk-phrases.md) | `RpcNamespaceTest` |
 | [search_command_null_bound](search-command-null-bound.md) | `CommandOutcomeTest` |
 | [second_acceptance_ignores_choice](second-acceptance-ignores-choice.md) | `DamageRecordsTest` |
-| [second_loss_ends_other_collections_pins](second-loss-ends-other-collections-pins.md) | `SegmentLossTest` |
+| [second_loss_ends_other_collections_pins](second-loss-ends-other-collections-pins.md) | `accept-loss` is [deleted](checkpoint-repair.md); `SegmentLossTest` |
 | [selected_attributes_block_broker](selected-attributes-block-broker.md) | `FieldSelectionAllocationTest` |
 | [shard_added_again_after_restore](shard-added-again-after-restore.md) | `ShardComparisonTest`, `DiskRestoreTest` |
 | [shard_reports_grow_without_cuts](shard-reports-grow-without-cuts.md) | `ShardStateTest` |

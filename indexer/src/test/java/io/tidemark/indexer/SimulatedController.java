@@ -33,7 +33,8 @@ import java.util.concurrent.TimeUnit;
 
 /** The real controller state under a manual clock. It alone decides about snapshots, the log and garbage. */
 final class SimulatedController extends FakeController {
-    private static final long START_TS = 1_800_000_000_000_000L;
+    /** Small, because the fake log delivers a replay from timestamp 0 in steps of a fixed duration. */
+    private static final long START_TS = TimeUnit.HOURS.toMicros(2);
 
     private final Settings settings;
     private ControllerState state;

@@ -102,7 +102,11 @@ class StoreFaultSimulationTest {
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("simulation.firstSeed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 12));
+        // In seed 107, a drop follows a purge.
+        return LongStream.concat(
+                        LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 12)),
+                        LongStream.of(107))
+                .distinct();
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -293,11 +297,13 @@ class StoreFaultSimulationTest {
                 .isEmpty();
     }
 
-    /** A missing object protects the checkpoints even before an inventory has found it. */
+    /** A missing object protects the checkpoints even before its segment is recorded as damaged. */
     private Set<String> listProtectedKeys() throws IOException {
         boolean hasUnrecordedDamage = controller.listManifests().stream()
                 .flatMap(manifest -> SegmentObject.listObjects(manifest).stream())
-                .anyMatch(object -> !store.objects.containsKey(object.getKey()) && !object.isDamaged(controller));
+                .anyMatch(object -> !store.objects.containsKey(object.getKey())
+                        && listDamagedSegments().stream()
+                                .noneMatch(segment -> segment.listObjects().contains(object)));
         long damageTs = hasUnrecordedDamage
                 ? log.getLatestTs() + 1
                 : listDamagedSegments().stream()

@@ -30,9 +30,16 @@ public final class ErasurePlans {
         }
         return candidates.stream()
                 .filter(segment -> segment.getMinEndTs() <= target.getErasureTs()
-                        || Math.max(segment.getAfterTs(), segment.getGcHorizonTs()) < target.getDroppedTs())
+                        || Math.max(segment.getAfterTs(), segment.getGcHorizonTs()) < target.getDroppedTs()
+                        || mayHaveUnrecordedEnds(segment, target))
                 .limit(1)
                 .toList();
+    }
+
+    /** After a drop, flushes and merges discard the newer operations that showed which of the segment's rows have ended. */
+    private static boolean mayHaveUnrecordedEnds(SegmentInfo segment, ErasurePlan.Target target) {
+        return segment.getThroughTs() < target.getErasureTs()
+                && target.getLaterDroppedIdsList().stream().anyMatch(id -> SegmentCollections.containsId(segment, id));
     }
 
     /** Returns true if a cleanup at the cut {@code latestTs} would advance an erasure that {@code cleanedTs} does not. */

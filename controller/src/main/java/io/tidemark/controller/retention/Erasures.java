@@ -9,6 +9,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ErasurePlans;
 import io.tidemark.api.cluster.Partitioning;
+import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.api.proto.LogShard;
@@ -224,11 +225,14 @@ public final class Erasures {
 
     /** Ends each cut. Adds the plan to {@code changes} if it has changed. */
     public void advanceErasures(long gcHorizonTs, Manifests manifests, long ts, ViewUpdate.Builder changes) {
+        drops.reversed().stream()
+                .takeWhile(drop -> drop.getTs() == ts)
+                .forEach(drop -> addLaterDrop(drop.getCollection(), manifests));
         for (int index = 0; index < pending.size() && pending.get(index).getTs() <= gcHorizonTs; index++) {
             Erasure erasure = pending.get(index);
             boolean isNewlyDue = erasure.getTs() > plannedThroughTs;
             if (isNewlyDue) {
-                addTargets(erasure);
+                addTargets(erasure, manifests);
             }
             if (erasure.getCleanupTs() == 0
                     && (isNewlyDue || changes.getManifestsCount() > 0)
@@ -252,7 +256,31 @@ public final class Erasures {
         }
     }
 
-    private void addTargets(Erasure erasure) {
+    private void addLaterDrop(Collection collection, Manifests manifests) {
+        streamPartitions(collection).mapToObj(manifests::getManifest).forEach(manifest -> {
+            int partition = manifest.getPartition();
+            if (pending.stream()
+                    .filter(erasure -> erasure.getCleanupTs() == 0
+                            && getPartitions(erasure).get(partition))
+                    .filter(erasure ->
+                            manifest.getFlushedTs() < erasure.getTs() || hasCollection(manifest, collection.getId()))
+                    .anyMatch(erasure -> isUnmerged(erasure, manifest))) {
+                plan.putTargets(
+                        partition,
+                        getTarget(partition).toBuilder()
+                                .addLaterDroppedIds(collection.getId())
+                                .build());
+                hasPlanChanged = true;
+            }
+        });
+    }
+
+    private static boolean hasCollection(PartitionManifest manifest, long collectionId) {
+        return manifest.getSegmentsList().stream()
+                .anyMatch(segment -> SegmentCollections.containsId(segment, collectionId));
+    }
+
+    private void addTargets(Erasure erasure, Manifests manifests) {
         long[] droppedTimestamps = new long[partitionCount];
         drops.stream()
                 .takeWhile(drop -> drop.getTs() <= erasure.getTs())
@@ -261,7 +289,10 @@ public final class Erasures {
         getPartitions(erasure).stream()
                 .forEach(partition -> plan.putTargets(
                         partition,
-                        createTarget(erasure, Math.max(getDroppedTs(partition), droppedTimestamps[partition]))));
+                        createTarget(
+                                erasure,
+                                manifests.getManifest(partition),
+                                Math.max(getDroppedTs(partition), droppedTimestamps[partition]))));
         requireFlush(erasure.getTs());
     }
 
@@ -273,23 +304,33 @@ public final class Erasures {
 
     /** Returns the partitions that need a flush or a merge for {@code erasure}, whatever later erasures need. */
     IntStream streamUnmergedPartitions(Erasure erasure, Manifests manifests) {
-        return getPartitions(erasure).stream().filter(partition -> {
-            PartitionManifest manifest = manifests.getManifest(partition);
-            ErasurePlan.Target target = createTarget(erasure, Math.min(getDroppedTs(partition), erasure.getTs()));
-            return manifest.getFlushedTs() < erasure.getTs()
-                    || !ErasurePlans.selectMergeInputs(manifest, target).isEmpty();
-        });
+        return getPartitions(erasure).stream()
+                .filter(partition -> isUnmerged(erasure, manifests.getManifest(partition)));
+    }
+
+    private boolean isUnmerged(Erasure erasure, PartitionManifest manifest) {
+        long droppedTs = Math.min(getDroppedTs(manifest.getPartition()), erasure.getTs());
+        return manifest.getFlushedTs() < erasure.getTs()
+                || !ErasurePlans.selectMergeInputs(manifest, createTarget(erasure, manifest, droppedTs))
+                        .isEmpty();
     }
 
     private long getDroppedTs(int partition) {
-        return plan.getTargetsOrDefault(partition, ErasurePlan.Target.getDefaultInstance())
-                .getDroppedTs();
+        return getTarget(partition).getDroppedTs();
     }
 
-    private static ErasurePlan.Target createTarget(Erasure erasure, long droppedTs) {
+    private ErasurePlan.Target getTarget(int partition) {
+        return plan.getTargetsOrDefault(partition, ErasurePlan.Target.getDefaultInstance());
+    }
+
+    /** Keeps the later drops of which a segment, or a flush that is still running, may have rows. */
+    private ErasurePlan.Target createTarget(Erasure erasure, PartitionManifest manifest, long droppedTs) {
         return ErasurePlan.Target.newBuilder()
                 .setErasureTs(erasure.getTs())
                 .setDroppedTs(droppedTs)
+                .addAllLaterDroppedIds(getTarget(manifest.getPartition()).getLaterDroppedIdsList().stream()
+                        .filter(id -> manifest.getFlushedTs() < erasure.getTs() || hasCollection(manifest, id))
+                        .toList())
                 .build();
     }
 

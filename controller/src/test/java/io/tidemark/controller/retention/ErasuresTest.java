@@ -85,6 +85,34 @@ class ErasuresTest {
     }
 
     @Test
+    void aDropAfterAPurgeDoesNotHideTheDeletesThatItCovers() {
+        SegmentInfo upserts = ControllerFixtures.createSegment("a1-upserts", 0, state.getLatestTs())
+                .setMinEndTs(Long.MAX_VALUE)
+                .addAllCollectionIds(List.of(1L, 2L))
+                .build();
+        flushPartitions(upserts);
+        flushPartitions(ControllerFixtures.createSegment("a1-deletes", upserts.getThroughTs(), state.getLatestTs())
+                .addCollectionIds(1)
+                .build());
+        long purgeTs = startPurge("first").getTs();
+        executeCommand(ControllerFixtures.dropCollection(1));
+        executeCommand(ControllerFixtures.editManifest(
+                ManifestEdit.newBuilder().setAttemptId(1).addRemovedSegments("a1-deletes")));
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        assertThat(listBlockers(purgeTs)).contains("SEGMENTS ");
+
+        executeCommand(ControllerFixtures.editManifest(ManifestEdit.newBuilder()
+                .setAttemptId(1)
+                .addRemovedSegments("a1-upserts")
+                .addAddedSegments(upserts.toBuilder()
+                        .setName("a1-new")
+                        .clearCollectionIds()
+                        .addCollectionIds(2))));
+        assertThat(listBlockers(purgeTs)).doesNotContain("SEGMENTS ");
+    }
+
+    @Test
     void purgeOfADroppedCollectionWaitsForEachLocation() {
         appendLogEntry(100);
         flushPartitions(createSegment("a1-old"));

@@ -8,8 +8,9 @@
 - **Test.** `UnreadableCopyTest` covers the indexer, and two of its cases fail without the fix. Only the tester's script covers the reader.
 - **Cost.** The object is read twice.
 
-## Open: the unreadable copy of a lost object
+## The unreadable copy of a lost object
 
 The independent tester of this fix lost an object whose only copy had a read error (`unreadable_copy_of_lost_object`). The node keeps that copy and counts as its repairer,
 so `accept-loss` refuses, and the reader serves no collection of the partition. Deleting the file that the node's warning names should end this; that was not run.
-No fix was attempted. `UnreadableCopyTest.nodeWithAnUnreadableCopyStopsOfferingARepair` is expected to fail.
+Since 0.6.0, the node still retries the upload, but no longer offers the repair, so the segment is declared lost. That [gives up nothing](checkpoint-repair.md).
+`UnreadableCopyTest.nodeWithAnUnreadableCopyStopsOfferingARepair` covers it. The reader still loads the partition only once the file is removed or the object is repaired.

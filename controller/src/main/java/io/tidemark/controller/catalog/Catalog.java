@@ -283,10 +283,10 @@ public final class Catalog {
 
     private static String formatSettings(Collection collection) {
         int dimensionCount = collection.getVectorDimensionCount();
-        return "version_unit=" + collection.getVersionUnit().name().toLowerCase(Locale.ROOT) + ", partitions="
+        return formatTextFields(collection) + ", version_unit="
+                + collection.getVersionUnit().name().toLowerCase(Locale.ROOT) + ", partitions="
                 + collection.getPartitionCount() + ", analyzer="
                 + collection.getAnalyzer().name().toLowerCase(Locale.ROOT)
-                + ", " + formatTextFields(collection)
                 + (dimensionCount == 0 ? " and no vector_dimensions" : " and vector_dimensions=" + dimensionCount);
     }
 

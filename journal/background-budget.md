@@ -47,7 +47,7 @@ All ranges overlap, so `TimeSlices` is gone. With two overloaded readers on each
 
 On 16 nearly saturated cores, a nice-10 indexer thread waited 0.4 to 1.1 times as long as it ran, and a nice-5 search thread 1.3 to 2.9 times. A weight
 only divides one core: the long task keeps its core, and waking threads queue on the others. The nice values remain only because every scenario run had
-them. Removing them is the next experiment, beginning with that of searches ([done since](searches-yield-to-compilers.md)).
+them. Removing them is the next experiment, beginning with that of searches ([done since](bugs/searches-yield-to-compilers.md)).
 
 The indexer's nice value is gone, because it stopped progress. With a whole cluster under `verify` on 2 cores, its tasks ran for 1.3 s and waited 60 s for a core, and
 `ClusterTest` saw no merge in three runs of three. At nice 0 it passed three of three. The effect on query latency was not measured.

@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.5.0 had no backup command. Operators copied the store by hand, nothing verified the copy, and an erasure could delete objects
-that the copy had listed. Holding those objects longer [conflicts with the erasure promise](slow-store-copy.md).
+that the copy had listed. Holding those objects longer [conflicts with the erasure promise](bugs/slow-store-copy.md).
 
 `recover` wrote under the final name. Killed at the third of 8 partitions, it left a collection that served 2,503 of 10,000 documents.
 After 1,000 versioned deletes, `--overwrite` reported 10,000 recovered rows and exited with 0, with 9,000 stored.

@@ -40,7 +40,7 @@ them apart by the directory's inode.
 |---|---|
 | Controller disk | Its state |
 | Store | A rows file with the manifest's size and checksum. Keys prove nothing: every cluster starts with `a1-p0-0`. |
-| Log disk without a controller | A broker's random writer id that another member of the shard has too. Terms and indexes are often equal in two young clusters. Two foreign disks in one shard would confirm each other, so the disk is [also compared with the cuts](k10-foreign-log-disks-confirm-each-other.md). |
+| Log disk without a controller | A broker's random writer id that another member of the shard has too. Terms and indexes are often equal in two young clusters. Two foreign disks in one shard would confirm each other, so the disk is [also compared with the cuts](bugs/k10-foreign-log-disks-confirm-each-other.md). |
 | Reader or indexer disk | None needed: each file is checked against the manifest, and a delta checkpoint against the cursor key. |
 
 Swapped disks of one cluster are accepted. The recovery guard already treats every disk as possibly old, and refusing both would stop the cluster.

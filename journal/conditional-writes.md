@@ -43,7 +43,7 @@ default 48 seeds: discarding the last version at the horizon (24 failed), and st
 
 ## Patches whose result is too large
 
-The confirmation described here was later [replaced by an exact rule](k2-request-commits-without-patch.md).
+The confirmation described here was later [replaced by an exact rule](bugs/k2-request-commits-without-patch.md).
 
 Consumers skip a patch that would leave over 20 MiB of attributes or 200,000 values. Without a bound, the seventh 15 MB patch of one
 id ended both readers and the indexer at 448 MiB of heap. A first bound of 32 MiB and 500,000 values still ended the readers, with

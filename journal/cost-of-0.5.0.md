@@ -17,11 +17,11 @@ benchmarks/rate-ladder --workload-directory workload --rate 1000 --warm-up 25s -
 | Write p99, ms | 70 (69 to 78) | 74 (72 to 75) |
 
 The machine became faster during the series; within each pair of runs, the fixes took 17%, 39% and 27% more CPU. No query was refused, and no
-sampled answer was wrong. Most of the cost is in the readers, which points to [block verification](k13-open-file-damage.md); no run isolated it.
+sampled answer was wrong. Most of the cost is in the readers, which points to [block verification](bugs/k13-open-file-damage.md); no run isolated it.
 
 ## Verification after use
 
-The same commands then compared `6016e2fa` with `d627b098`, which also [verifies each block after a search](k13-open-file-damage.md).
+The same commands then compared `6016e2fa` with `d627b098`, which also [verifies each block after a search](bugs/k13-open-file-damage.md).
 
 | At 1,000 queries/s, in the order of the runs | `6016e2fa` | `d627b098` |
 |---|---|---|

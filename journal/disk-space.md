@@ -30,7 +30,7 @@ files and three logs stay for minutes. Two parts were waste:
 | Only refuse writes below a threshold | Merges and downloads go on without writes, and the controller must append cuts for searches to stay fresh. |
 | Always link caches to a local store | Would save the readers' 844 MiB, but a damaged object would have no copy to repair it. Used only on a low disk, where a merge then needs space for its output once, not 4.4 times. |
 | Delete a reserve file when the disk is nearly full | The program that is filling the disk would get it. The file is truncated write by write instead. |
-| Let a full log member fall behind while two others take writes | A shard with two full members could not elect a leader, which it needs to serve its log after a restart. Any low log node stopped writes, until [one was tolerated](one-low-log-disk-stops-writes.md). |
+| Let a full log member fall behind while two others take writes | A shard with two full members could not elect a leader, which it needs to serve its log after a restart. Any low log node stopped writes, until [one was tolerated](bugs/one-low-log-disk-stops-writes.md). |
 | A new error code | Clients already retry `overloaded`, which a full delta gets too. |
 
 ## What failed

@@ -53,6 +53,6 @@ The saved position is the first row of the oldest uncommitted batch. A killed im
 that commits late would overwrite a newer row of its id. The checkpoint therefore holds the time at which they all expire, and
 the next run waits for it. The write timeout went from 30 s to 10 s to shorten that wait. A broker that is paused with an unread
 request can defeat this, as it can any retry; only versions prevent that. Commit deadlines
-[later closed this gap](k11-paused-broker-overwrites-import.md).
+[later closed this gap](bugs/k11-paused-broker-overwrites-import.md).
 
 An import of 1M documents was killed with SIGKILL and resumed from standard input. Its export equalled the original's.

@@ -1,6 +1,6 @@
 # Tests for the class of the ubiquitous-term bug
 
-[That bug](ubiquitous-term-loses-hits.md) passed every test, and `verify`.
+[That bug](bugs/ubiquitous-term-loses-hits.md) passed every test, and `verify`.
 
 - Each SIMD kernel is now compared with a scalar definition on seeded inputs that favour extreme values, and `GainCurve` with the exact gain. `VectorWidthTest`
   repeats these tests and one seed of `ExtremeWeightTest` at 128 and 256 bits. They found no further defect.

@@ -23,7 +23,7 @@ travels in every Raft request.
 |---|---|---|---|
 | `ACTIVE` | The request is accepted. Ratis gives it a vote after it has caught up. | Yes | Yes |
 | `LEAVING` | It is replaced | Yes | Yes; it hands over first |
-| `LOST` | It is leaving and silent while the two remaining members are live | [Once](lost-member-completes-majority.md) | Only to pass on what it reported |
+| `LOST` | It is leaving and silent while the two remaining members are live | [Once](bugs/lost-member-completes-majority.md) | Only to pass on what it reported |
 | `REMOVED` | A majority reports the committed new configuration. It deletes its log. | No | No |
 
 The guard is sound if it asks everyone who can have started a term or an entry that the others lack. So the last two columns are equal,
@@ -41,13 +41,13 @@ whether that member kept its disk. Doing it inside `replace-member` would hide a
 | Finding | From | Answer |
 |---|---|---|
 | A new member is admitted only after `setAttemptedToInstallSnapshot`, and with a `matchIndex` | Source | Our appender sets the first, and takes the second from heartbeats too. |
-| A member whose timer expires outside its configuration closes itself, even if that entry never commits | Source | `GroupSupervisor` opens it again. The first version did so before Ratis had released the directory's lock. Now it [stands for election](leader-crash-during-removal-stops-group.md). |
+| A member whose timer expires outside its configuration closes itself, even if that entry never commits | Source | `GroupSupervisor` opens it again. The first version did so before Ratis had released the directory's lock. Now it [stands for election](bugs/leader-crash-during-removal-stops-group.md). |
 | A dead new member times out only while the leader is idle, and blocks every later change | A hang on real processes; the idle unit test passed | Our appender requests the check after every attempt. |
 | A server's id must be in its initial group | Every test failed | The initial group is the current members. A member with entries never stands for election under it. |
 | The vote of an empty member is ignored, and a candidate outside the voter's configuration is refused | A stall on real processes, with one member lost and a second emptied | The guard has the stronger rule, so the transport hides the voter's last entry. |
 
-A member whose log predated a replacement did not vote for the new member; that was [fixed later](vote-after-member-replacement.md).
-So was [a defect in the joint consensus of Ratis](lost-member-elects-stale-leader.md).
+A member whose log predated a replacement did not vote for the new member; that was [fixed later](bugs/vote-after-member-replacement.md).
+So was [a defect in the joint consensus of Ratis](bugs/lost-member-elects-stale-leader.md).
 
 ## Measurements
 

@@ -8,7 +8,7 @@ refused each batch deletion for its missing `Content-MD5`. All steps shared one 
 Aborting uploads is now a step of its own, and a store remembers the ids of its own failed uploads, so only a crash needs the listing.
 Each step's error travels in the heartbeat until the step succeeds. Behind a proxy that denied the listing, a cluster on MinIO of August 2023
 deleted 128 files in 35 s, and its status named the failing step. The controller listed only the oldest 10,000 released
-keys, so that many undeletable ones hid the rest, until [a later fix](k36-garbage-collection-misses-objects.md).
+keys, so that many undeletable ones hid the rest, until [a later fix](bugs/k36-garbage-collection-misses-objects.md).
 
 ## Stalled uploads
 

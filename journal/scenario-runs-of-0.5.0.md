@@ -1,6 +1,6 @@
 # The failure scenarios on 0.5.0 (K39 to K41, K48, K66, K67, K69 to K71)
 
-These are all runs that were started during the work on [K39](k39-drain-takes-cores.md). Each had a virtual machine with 32 AMD EPYC cores to itself, 16 of them for
+These are all runs that were started during the work on [K39](bugs/k39-drain-takes-cores.md). Each had a virtual machine with 32 AMD EPYC cores to itself, 16 of them for
 the cluster. **Its host had other tenants;** "steal" is the time for which all 32 cores together waited for the host. Each row is one run. The second run of a pair got
 the goodput that the first had found, so its JVMs were colder. No sampled answer was wrong, and no page was shifted.
 
@@ -9,7 +9,7 @@ the goodput that the first had found, so its JVMs were colder. No sampled answer
 | A | `2556dfc4` |
 | B | `8938c6aa` with the third attempt at K39 |
 | C | `97faacf5`, which has the fix of K39 |
-| D | C with the rejected attempts at [K48](k48-commit-latency-in-overload.md) and [K51](k51-import-delays-searches.md) |
+| D | C with the rejected attempts at [K48](bugs/k48-commit-latency-in-overload.md) and [K51](bugs/k51-import-delays-searches.md) |
 | E | `de6a8a4f` |
 
 | Scenario | Build | Goodput | Steal, s | Result |
@@ -21,10 +21,10 @@ the goodput that the first had found, so its JVMs were colder. No sampled answer
 | `delta-backlog`, **10 million rows** | A | 2,844 | 203 | Failed `fixed_heap`; at least 24,277 queries refused. The check of the answers ended with `snapshot_expired`: a write's outcome was unknown, and the scenario keeps 20 s of log. |
 | | B | | 405 | Failed `fixed_heap`; 2,553 queries refused in the restart, 14,865 in the drain and 3,358 after it |
 | `pinned-cursors` | A | 3,169 | 115 | Failed: query p99 211 ms. No query was refused. |
-| | B | | 457 | Failed: 26,166 queries refused, 6,798 failed pages, and [`disk_falls_back`](slow-store-copy.md) |
+| | B | | 457 | Failed: 26,166 queries refused, 6,798 failed pages, and [`disk_falls_back`](bugs/slow-store-copy.md) |
 | `reader-kill` | E | 2,200, **not searched** | 621 | Passed: p99.9 149 ms |
 | | 0.4.0 | | 34 | Passed: p99.9 60 ms |
-| `slow-partition` | E | 2,250 | 1,288 | Failed the latency gates of its first four phases, also the healthy one, with 2,712 refused queries; and [`refusals_name_a_frozen_partition`](k41-refusals-after-an-outage.md) |
+| `slow-partition` | E | 2,250 | 1,288 | Failed the latency gates of its first four phases, also the healthy one, with 2,712 refused queries; and [`refusals_name_a_frozen_partition`](bugs/k41-refusals-after-an-outage.md) |
 | | 0.4.0 | | | Stopped after 28 s for lack of time |
 
 In `reader-kill`, the search threads took 8.6 cores in E and 2.9 in 0.4.0, whose run had far less steal.
@@ -43,7 +43,7 @@ Every thread's CPU time was sampled each second. In each recorded period with ov
 | B, its three periods with refusals | 14.1 to 14.3 | 1.6 to 2.3 | 8.1 to 9.1 | up to 0.7 | 26,166 |
 
 So 70% of the goodput takes three quarters of the cores, and in `delta-backlog` 85%. A restarted JVM's compilation takes most of the rest, which is the cause of
-[K46](r2-new-cluster.md) and shares its test. Pages were refused when the host took two more cores. The earlier runs of K40 and K69 have no such samples, so that
+[K46](bugs/r2-new-cluster.md) and shares its test. Pages were refused when the host took two more cores. The earlier runs of K40 and K69 have no such samples, so that
 they had this cause is an inference.
 
 Two intermittent expected failures in `AvailabilityTest` apply the scenarios' latency gate to readers that share one core, at 70% of their capacity:
@@ -60,7 +60,7 @@ K70 did not reproduce with spare cores: the 60 s of B before any fault refused n
 | Failed | 0 | 48% | 16% | 0 | 25% | 23% | 25% |
 | Messages to readers for each answer | 17 | 28 | 21 | 16 | 22 | 16 | 25 |
 
-It therefore fails below a rate that it can answer. [One cause](k66-shedding-sustains-itself.md) was found later. The output of the same run of 0.4.0 was lost.
+It therefore fails below a rate that it can answer. [One cause](bugs/k66-shedding-sustains-itself.md) was found later. The output of the same run of 0.4.0 was lost.
 
 K67 was not compared with 0.3.0 again. On its two partitions, `reader-kill` refused nothing at 1,540 queries/s with 11.7 of 16 cores busy, which is below saturation.
 

@@ -2,7 +2,7 @@
 
 **Problem.** `import` truncated a date to milliseconds, and a delete wins a tie, so a delete at `10:00:00` removed a row at `10:00:00.000456`.
 `VersionTies` (239 lines) tried to infer whether stored versions had been truncated: from other rows, from a marker, and from a scan of the whole
-collection. [Three fixes](import-older-delete-wins.md) still left rows of 0.4.0 exposed, and the scan stalled on slow links.
+collection. [Three fixes](bugs/import-older-delete-wins.md) still left rows of 0.4.0 exposed, and the scan stalled on slow links.
 
 **Decision.** Never truncate. A collection has the setting `version_unit`. `import` creates collections with `microseconds`, and refuses digits beyond
 the unit. In a collection with `milliseconds`, it refuses a dated delete at the stored version. Exports and `recover` carry the setting.

@@ -1,7 +1,7 @@
 # Stopping and starting a node
 
 The sections through "Memory" describe release 0.3.0. [The compilers' work](#the-compilers-work) and those after it describe today's design, which has no
-compiler priorities and no second warm-up of a reader. [A later fix](r2-new-cluster.md) replaced the reader's 0.4 s by a fixed amount of work.
+compiler priorities and no second warm-up of a reader. [A later fix](bugs/r2-new-cluster.md) replaced the reader's 0.4 s by a fixed amount of work.
 
 ## Problem
 

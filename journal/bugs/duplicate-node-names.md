@@ -2,7 +2,7 @@
 
 **Found** by reading the code. Two readers with one `--name` overwrote each other's heartbeats, so one's confirmation of an erasure counted for both.
 
-**Fix.** Every role's name is bound to an address, as [an indexer's was](../returned-indexer-stops-flushes.md). A duplicate delays every erasure while it
+**Fix.** Every role's name is bound to an address, as [an indexer's was](returned-indexer-stops-flushes.md). A duplicate delays every erasure while it
 sends heartbeats. After 5 s the leader tells it to stop, and it closes its roles, deletes its caches and exits.
 
 | Rejected option | Reason |

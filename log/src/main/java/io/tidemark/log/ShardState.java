@@ -129,7 +129,7 @@ final class ShardState {
 
     /**
      * Makes the record numbering agree with the cuts, and returns the correction. It is 0 unless this member, or the one
-     * whose snapshot it has, applied entries that never committed; see {@code journal/stale-entries-below-snapshot.md}.
+     * whose snapshot it has, applied entries that never committed; see {@code journal/bugs/stale-entries-below-snapshot.md}.
      */
     synchronized long adoptNumbering(LogShard shard) {
         int entryCount = countEntriesThrough(shard.getSequencedIndex());

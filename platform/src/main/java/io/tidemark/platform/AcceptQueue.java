@@ -26,7 +26,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Prepares a listening socket for its close, which resets every connection that the kernel has begun and the process has not
- * accepted. See {@code journal/k58-write-as-port-closes.md}.
+ * accepted. See {@code journal/bugs/k58-write-as-port-closes.md}.
  */
 public final class AcceptQueue {
     private static final int TIMEOUT_MS = 2_000;

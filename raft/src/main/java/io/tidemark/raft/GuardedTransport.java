@@ -124,7 +124,7 @@ final class GuardedTransport implements RaftServerRpc {
                 && guard.listMembersAhead(ownStatus.get()).contains(member.getAddress());
     }
 
-    /** Throws unless a leader with {@code configuration} may send to the member. See journal/lost-member-counts-in-four.md. */
+    /** Throws unless a leader with {@code configuration} may send to the member. See journal/bugs/lost-member-counts-in-four.md. */
     void checkReplicationTarget(RaftPeerId recipientId, RaftConfiguration configuration) throws IOException {
         List<RaftPeerId> voterIds = configuration.getAllPeers().stream()
                 .map(RaftPeer::getId)

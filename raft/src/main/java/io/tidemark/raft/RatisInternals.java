@@ -139,7 +139,7 @@ final class RatisInternals {
 
     /**
      * Lets a member outside its latest configuration vote and stand for election, as Raft specifies. Ratis leaves it waiting
-     * for a leader after a start, and stops it at its election timeout. See journal/leader-crash-during-removal-stops-group.md.
+     * for a leader after a start, and stops it at its election timeout. See journal/bugs/leader-crash-during-removal-stops-group.md.
      */
     static void enableElections(RaftServer.Division division, VoteTimeout voteTimeout) {
         // No other code of ours runs on an election's thread before that reads the configuration.

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Tells the controllers' history from one that a rollback has abandoned. See {@code journal/k14-controller-rollback.md}. */
+/** Tells the controllers' history from one that a rollback has abandoned. See {@code journal/bugs/k14-controller-rollback.md}. */
 public final class Epochs {
     /** A node records its latest cut without fsync, so a power loss can leave an older one. */
     private static final long UNRECORDED_CUT_MICROS = 60_000_000;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A response grows while it holds memory, so several would deadlock once they have filled the capacity. One of them
  * therefore gets an <i>overflow</i>. So does a collection's only request that others keep
  * from growing. The overflows together are a second capacity. A large budget has two, of which a collection takes only one.
- * See journal/stalled-clients.md and journal/k50-shared-response-memory.md.
+ * See journal/stalled-clients.md and journal/bugs/k50-shared-response-memory.md.
  */
 public final class MemoryBudget {
     /** The bytes that a request may hold without a reservation; the limits on the number of requests bound their sum. */

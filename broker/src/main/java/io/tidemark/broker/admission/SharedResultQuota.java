@@ -2,7 +2,7 @@ package io.tidemark.broker.admission;
 
 import io.tidemark.query.tree.ResultQuota;
 
-/** Gives received results a part of the heap, as a {@link SharedQuota}. See journal/received-results-exhaust-broker.md. */
+/** Gives received results a part of the heap, as a {@link SharedQuota}. See journal/bugs/received-results-exhaust-broker.md. */
 public final class SharedResultQuota implements ResultQuota {
     private static final int HEAP_DIVISOR = 12;
 

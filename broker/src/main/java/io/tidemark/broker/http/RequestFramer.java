@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a connection's input into requests. Helidon gets only their bounded heads, because it buffers chunks and their
- * size lines without a bound, also after a refusal. See journal/chunked-body-exhausts-broker.md.
+ * size lines without a bound, also after a refusal. See journal/bugs/chunked-body-exhausts-broker.md.
  */
 final class RequestFramer {
     static final int MAX_HEADER_BYTES = 16 << 10;

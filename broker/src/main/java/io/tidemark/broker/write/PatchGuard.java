@@ -23,7 +23,7 @@ import java.util.Objects;
 /**
  * Ensures that every patch of a committed request fits its document. A read before the commit refuses a request with one
  * that does not, and is repeated if the sequencer finds that later writes may have outdated it. See
- * journal/k2-request-commits-without-patch.md.
+ * journal/bugs/k2-request-commits-without-patch.md.
  */
 public record PatchGuard(
         ClusterView view, CollectionService collections, WriteService writes, DocumentService documents) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The upsert and the patches that write one row. Until its last patch, a document with a version has a marker attribute that
  * counts the committed parts. Without it, a repeated import could not tell the parts that were never written from those that a
- * later patch removed. See journal/import-skipped-row-patches.md.
+ * later patch removed. See journal/bugs/import-skipped-row-patches.md.
  */
 final class DocumentParts {
     private static final String MARKER_PREFIX = "_tidemark_incomplete_import_";

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Continues the timestamps by the time that a monotonic clock has measured since one of the latest cuts. Any further
  * step towards Unix time is a skip, which counts against no pin, cursor or retention. An offset is a timestamp less the
- * reading of this process's monotonic clock. See {@code journal/clock-jump-after-controller-outage.md}.
+ * reading of this process's monotonic clock. See {@code journal/bugs/clock-jump-after-controller-outage.md}.
  */
 final class ClusterClock {
     /** Leaves over a century below 2^53, however wrong the wall clock is. */

@@ -120,7 +120,7 @@ record ReplacementPlanner(GroupMonitor monitor) {
         }
     }
 
-    /** A node with a hung disk or a blocked port still sends heartbeats. See {@code journal/hung-member-blocks-replacement.md}. */
+    /** A node with a hung disk or a blocked port still sends heartbeats. See {@code journal/bugs/hung-member-blocks-replacement.md}. */
     private boolean isUnresponsive(GroupMembership group, String address) {
         return isSilent(address)
                 || (!monitor.getReport(group, address).getIsLive()

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides what may leave the log. The invariant: the log completes every copy of the store that was taken after {@link
  * #restorableTs}. Only an inventory of the store advances that timestamp, to {@code log_retention} before it began, so
- * the passage of time alone discards nothing. See {@code journal/recent-backup-after-backlog.md}.
+ * the passage of time alone discards nothing. See {@code journal/bugs/recent-backup-after-backlog.md}.
  */
 public final class LogRetention {
     /** A store that accepts no uploads may be replaced by a copy from before that failure. */

@@ -18,7 +18,7 @@ import java.util.TreeMap;
 /**
  * Voids a record if the records since its broker's check may have left no room for one of its patches. A consumer holds
  * only some partitions, so only the sequencer can decide that for the whole record. A needless conflict costs the broker
- * another check, so every bound here errs towards one. See journal/k2-request-commits-without-patch.md.
+ * another check, so every bound here errs towards one. See journal/bugs/k2-request-commits-without-patch.md.
  */
 public final class AttributeGrowthHistory {
     // These decide the content of cuts, so a change needs a new format version.

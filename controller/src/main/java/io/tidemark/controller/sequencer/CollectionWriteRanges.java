@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /**
  * Lets a change feed pass a truncated part of the log that held only other collections' records. The invariant: every record
- * of a live collection above {@link #unlistedTs} lies in one of its ranges. See journal/k57-other-writes-end-pinned-feed.md.
+ * of a live collection above {@link #unlistedTs} lies in one of its ranges. See journal/bugs/k57-other-writes-end-pinned-feed.md.
  */
 public final class CollectionWriteRanges {
     private static final int MAX_RANGE_COUNT = 4;

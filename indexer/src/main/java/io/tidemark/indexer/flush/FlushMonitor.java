@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Derives the {@link IndexerState} of each heartbeat from the progress of the flushes. It needs no step of the coordinator,
- * which a hung disk can block. Thread-safe. See {@code journal/cut-off-indexer-keeps-partitions.md}.
+ * which a hung disk can block. Thread-safe. See {@code journal/bugs/cut-off-indexer-keeps-partitions.md}.
  */
 public final class FlushMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(FlushMonitor.class);

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  * An erasure or a drop makes rewrites due in all partitions at once, and the store keeps their inputs for the copy hold.
  * This class admits them in batches that leave a local store's disk above its minimum, one batch in each hold. If no rewrite
  * fits although no batch holds space, waiting gains nothing, and all are admitted. It considers the partitions of all
- * indexers, because they share the store. Confined to the coordinator thread. See {@code journal/purge-fills-disk.md}.
+ * indexers, because they share the store. Confined to the coordinator thread. See {@code journal/bugs/purge-fills-disk.md}.
  */
 public final class RewriteAdmission {
     /** A further rewrite of a batch needs twice its space, which leaves some for writes and readers' downloads. */

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Decides which share of the indexer's cores the work that can wait gets: large merges, and the tasks of a backlog or an import.
- * While clients search, that is what the machine's other processes leave. See {@code journal/k39-drain-takes-cores.md}.
+ * While clients search, that is what the machine's other processes leave. See {@code journal/bugs/k39-drain-takes-cores.md}.
  */
 public final class DeferrableWorkShare {
     public static final long UPDATE_INTERVAL_MICROS = 500_000;

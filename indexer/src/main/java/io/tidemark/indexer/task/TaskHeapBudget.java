@@ -10,7 +10,7 @@ import org.apache.lucene.util.IOSupplier;
 
 /**
  * Limits the heap of all running flushes, and of all running merges, whatever the number of cores. Thread-safe. See
- * journal/parallel-flushes-exhaust-indexer.md.
+ * journal/bugs/parallel-flushes-exhaust-indexer.md.
  */
 public final class TaskHeapBudget {
     public static final TaskHeapBudget PROCESS = new TaskHeapBudget(

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Changes a store, and lets a node report on it, only while it has the cluster's current marker: a volume can be unmounted
- * or replaced under a running node, and the store can move. See {@code journal/new-reader-accepts-stale-copy.md}.
+ * or replaced under a running node, and the store can move. See {@code journal/bugs/new-reader-accepts-stale-copy.md}.
  */
 final class MarkedObjectStore implements ObjectStore {
     private static final Logger LOG = LoggerFactory.getLogger(MarkedObjectStore.class);

@@ -25,4 +25,4 @@ A node with records of a shard that the controllers lack exits if no restore was
 
 **Cost.** After a restore, a node with a newer disk reads its log once more, and waits for at most the timeout of its last write.
 
-**Later.** Release 0.6.0 [replaced this](rollbacks-and-foreign-disks.md).
+**Later.** Release 0.6.0 [replaced this](../rollbacks-and-foreign-disks.md).

@@ -22,4 +22,4 @@ the controllers, it cannot tell this from a rollback to a copy of an earlier ret
 **Test.** `RollbackGuardTest.anEmptyIndexerWithASlowClockConfirmsASecondReturnToABackup`. The open case is
 `aConfirmationWithASlowClockReleasesANodeAfterARestartOfTheControllers`, an expected failure.
 
-**Later.** Release 0.6.0 [replaced this](rollbacks-and-foreign-disks.md).
+**Later.** Release 0.6.0 [replaced this](../rollbacks-and-foreign-disks.md).

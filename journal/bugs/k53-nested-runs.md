@@ -1,6 +1,6 @@
 # Losing one reader nearly doubled another's load (K53)
 
-- **Found by** the developers of [chained placement](chained-placement.md#costs).
+- **Found by** the developers of [chained placement](../chained-placement.md#costs).
 - **Symptom.** With zones of 17 and 16 readers, the worst loss of one gave a peer 1.82 times the mean load. With equal zones it is 1.12.
 - **Cause.** Each reader owned consecutive partitions, so a shorter run of one zone lay inside a longer run of the other.
 - **Fix.** In the larger zone, one run crosses each boundary between two runs of the smaller zone. Its surplus readers own scattered partitions

@@ -3,7 +3,7 @@
 **Found by** the developers; it was a documented limit. Writes got `overloaded` until the node had space or was stopped. If it led the controllers and
 its disk filled completely, searches got `too_stale`.
 
-**Cause.** Any low log or controller node stopped writes, [so that two members could not fill](disk-space.md). A leader with a low disk refused batches
+**Cause.** Any low log or controller node stopped writes, [so that two members could not fill](../disk-space.md). A leader with a low disk refused batches
 and kept leading.
 
 **Fix.** Writes stop only when a group lacks a live majority with space, which still keeps a second member from filling. Followers report their space in

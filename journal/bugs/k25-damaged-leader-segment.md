@@ -1,6 +1,6 @@
 # A leader's damaged segment kept a follower out (K25)
 
-**Found by** reading during [fault testing](fault-testing.md), and reproduced by the independent tester of faults. With one flipped bit in a
+**Found by** reading during [fault testing](../fault-testing.md), and reproduced by the independent tester of faults. With one flipped bit in a
 closed segment of the running leader, a restarted follower never caught up, and the leader logged 30,880 lines in 50 s.
 
 **Cause.** The read failure ended the appender. Ratis restarted it, and it read the same segment again.

@@ -3,7 +3,7 @@
 **Found by** the developers of 0.4.0, with `benchmarks/fairness`. No search is refused.
 
 **Cause.** Only the readers' time for applying the log limits an import. Its parsing, replication, flushes and garbage collection also take cores from searches
-where nodes share a machine. [Earlier runs](write-credits.md) attributed the tail to garbage collection pauses; I did not measure that again.
+where nodes share a machine. [Earlier runs](../write-credits.md) attributed the tail to garbage collection pauses; I did not measure that again.
 
 **What was tried.** Three trials of 12 s each, with the whole cluster and the load generator on the same 4 cores. Without an import, the p99 was 10 to 12 ms.
 

@@ -1,6 +1,6 @@
 # A member with an old log did not vote for a new member (K26)
 
-**Found by** reading Ratis during the work on [member replacement](member-replacement.md). We have now reproduced it: a member
+**Found by** reading Ratis during the work on [member replacement](../member-replacement.md). We have now reproduced it: a member
 with a full disk missed a replacement, the leader stopped, and the two remaining members elected nobody.
 
 **Cause.** Ratis refuses a candidate outside the voter's configuration. In Raft a voter compares only the term and the log; the candidate's

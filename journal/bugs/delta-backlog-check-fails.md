@@ -1,6 +1,6 @@
 # `delta-backlog` could not check its answers
 
-**Found by** a [run of the scenario](scenario-runs-of-0.5.0.md), which ended with `snapshot_expired` and no verdict.
+**Found by** a [run of the scenario](../scenario-runs-of-0.5.0.md), which ended with `snapshot_expired` and no verdict.
 
 **Cause.** The reference settles a write of unknown outcome from the change feed. It read the feed only after the last phase, and the scenario keeps 20 s of log.
 

@@ -1,6 +1,6 @@
 # Garbage collection missed objects and interrupted uploads
 
-**Found by** the developers, as stated limits of [the S3 client](s3-client.md).
+**Found by** the developers, as stated limits of [the S3 client](../s3-client.md).
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The read queue refused reads in a short slowdown or a burst
 
-- **Found by** the reviewer of the [changed fault tests](fault-testing.md). The rewrite of the queue had dropped a test that allowed no refusal in either case.
+- **Found by** the reviewer of the [changed fault tests](../fault-testing.md). The rewrite of the queue had dropped a test that allowed no refusal in either case.
 - **Symptom.** In simulation at 3,000 of 4,000 reads/s, half of the capacity for 1 s refused 992 reads, and a burst of 2,000 refused 1,117.
 - **Cause.** New reads overtook those that had waited for 20 ms, unless the backlog was already shrinking. The overtaken reads expired,
   and the first expiry began the shedding. In their order of arrival, all would have started in time.

@@ -1,6 +1,6 @@
 # Two foreign log disks without an id confirmed each other
 
-**Found by** the developers, while they designed [cluster identity](cluster-identity.md).
+**Found by** the developers, while they designed [cluster identity](../cluster-identity.md).
 
 **Symptom.** Two members of a shard started on another cluster's log disks of release 0.3.0. Both adopted this cluster's id, and were a majority of the shard.
 
@@ -27,4 +27,4 @@ first cluster's had it received B, and it must then open. `ShardProvenanceTest` 
 **Cost.** A log node without an id reads its log three times, once in its life. If no member of its shards has an id, it waits for all of them. Its own
 disk is refused if most retained writes were void, or if it and the other members have only writes that were never sequenced; the message names the remedy.
 
-**Later.** Release 0.6.0 [replaced this](rollbacks-and-foreign-disks.md).
+**Later.** Release 0.6.0 [replaced this](../rollbacks-and-foreign-disks.md).

@@ -1,6 +1,6 @@
 # A paused or slow log shard held writes for 4 s, and can still stall readers
 
-**Found by** the [failure runs](three-failures.md).
+**Found by** the [failure runs](../three-failures.md).
 
 ## Writes: fixed
 

@@ -1,6 +1,6 @@
 # Damage to the stored Raft configuration went unnoticed (K12)
 
-**Found by** reading the file formats during [fault testing](fault-testing.md). We have now reproduced it: with one changed bit in the
+**Found by** reading the file formats during [fault testing](../fault-testing.md). We have now reproduced it: with one changed bit in the
 index and one in a peer id of `raft-meta.conf`, a restarted member ran with a configuration that was never committed.
 
 **Cause.** Ratis stores the configuration without a checksum, and prefers the one with the highest index.

@@ -2,7 +2,7 @@
 
 **Status: fixed down to half of `min_free_disk_mib`; open below it.**
 
-**Found by** the developers, as a stated limit of [their work on full disks](disk-space.md).
+**Found by** the developers, as a stated limit of [their work on full disks](../disk-space.md).
 
 **Symptom.** Where a cache shared a low disk with a local object store, its file was a hard link. Damage to either name damaged both. With 48 MiB
 free, one overwrite in an object lost 2,000 rows.

@@ -9,6 +9,6 @@ the controllers, its followers kept the writes going, so its work grew with the 
 
 **Cost.** A backlog takes one cut for each 1,024 entries.
 
-The node's heap still grew by one summary for each entry, [until 0.6.0](log-load-in-wide-clusters.md).
+The node's heap still grew by one summary for each entry, [until 0.6.0](../log-load-in-wide-clusters.md).
 
 **Test.** `ShardStateTest.reportDoesNotGrowWhileNoCutArrives`.

@@ -16,5 +16,5 @@
 
 The indexer's JIT compiler and garbage collector are not limited.
 
-**`delta-backlog` still fails,** and [its runs](scenario-runs-of-0.5.0.md) do not show that the fix reduces its refusals: both builds also refused after the drain,
+**`delta-backlog` still fails,** and [its runs](../scenario-runs-of-0.5.0.md) do not show that the fix reduces its refusals: both builds also refused after the drain,
 with over 14 of 16 cores busy.

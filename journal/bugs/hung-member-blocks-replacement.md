@@ -2,7 +2,7 @@
 
 **Found by** the independent tester of the core, with a frozen disk and with a blocked RPC port.
 
-**Cause.** The new member's recovery guard asks the old one, unless that is [lost](member-replacement.md). The controller marked it lost only
+**Cause.** The new member's recovery guard asks the old one, unless that is [lost](../member-replacement.md). The controller marked it lost only
 when its heartbeats stopped.
 
 **Fix.** A member reports each peer that its guard awaits and to which a request has failed. A leaving member is now also lost if an

@@ -1,7 +1,7 @@
 # Slow requests around a node's rejoin (not reproduced)
 
-**Found by** runs on several machines, once each: six reads [timed out](fault-testing.md) 8 s after a log node's power loss, as a bulk load
-ended (K63), and one write [took 1,089 ms](failover-gaps.md) while a vector reader with an empty disk rejoined (K65).
+**Found by** runs on several machines, once each: six reads [timed out](../fault-testing.md) 8 s after a log node's power loss, as a bulk load
+ended (K63), and one write [took 1,089 ms](../failover-gaps.md) while a vector reader with an empty disk rejoined (K65).
 
 **What was tried.** Eight processes on three cores, with 100,000 documents and about 30 writes and 25 hybrid searches a second.
 

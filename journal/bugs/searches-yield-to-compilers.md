@@ -6,6 +6,6 @@
   and waited 62 s for a core, while the nodes' compilers ran for 26 s.
 - **Fix.** Searches have the priority of their process. Large writes, downloads and merges keep their lower ones.
 - **Test.** `WorkerPoolTest`. The unchanged `MergerFaultTest` then passed on 4 cores.
-- **Cost.** Not measured again. [Earlier runs](background-budget.md#thread-priorities) showed no difference below saturation; [at saturation](goodput.md),
+- **Cost.** Not measured again. [Earlier runs](../background-budget.md#thread-priorities) showed no difference below saturation; [at saturation](../goodput.md),
   nice 5 had halved the write p99 of an older design.
 - **Failed attempt.** With C2 at nice 10, the search threads still waited 26 times as long as they ran: the other threads took the time.

@@ -1,6 +1,6 @@
 # Reads that waited for a frozen partition refuse later ones (K41, open)
 
-**Found by** a [run of `slow-partition`](scenario-runs-of-0.5.0.md), which failed `refusals_name_a_frozen_partition`.
+**Found by** a [run of `slow-partition`](../scenario-runs-of-0.5.0.md), which failed `refusals_name_a_frozen_partition`.
 
 **Cause.** A refusal names a partition only if it had no replica during that read. Up to one `timeout_ms` of reads wait for the new replica, and then reach the read
 queue together, with little time left. One that waits in vain starts the shedding, which also refuses the reads that arrived after the outage.

@@ -12,7 +12,7 @@ quarters of any quota (`SharedQuota`).
 | Quota | Size | When it is exhausted |
 |---|---|---|
 | Requests of up to 128 KiB | A twelfth of the heap | The request uses the next quota. |
-| Larger requests | A third, and the [overflow](stalled-clients.md) | It waits, and stalled clients are disconnected. |
+| Larger requests | A third, and the [overflow](../stalled-clients.md) | It waits, and stalled clients are disconnected. |
 | Responses that have arrived while their request waits for a reservation | A twelfth | `overloaded` at once |
 | Batched requests | One for each 128 KiB of heap | `overloaded` for that request, no longer for its whole batch |
 | Other requests | One for each allowed connection | `overloaded`, after which the connection is idle and can be closed |

@@ -1,6 +1,6 @@
 # Shedding sustains itself below the capacity (K66, K67, open)
 
-**Found by** [runs of `benchmarks/fan-out`](scenario-runs-of-0.5.0.md), in which 16% to 48% of the searches failed at rates that other trials answered.
+**Found by** [runs of `benchmarks/fan-out`](../scenario-runs-of-0.5.0.md), in which 16% to 48% of the searches failed at rates that other trials answered.
 
 **Symptom.** 3 brokers and 90 simulated readers on 6 cores of a shared machine answered 2,500 queries/s. In every second trial of 10 s, the process of the client and the readers
 was paused for 0.8 s, which is 2,000 queries. The table has the failed pages, of about 25,600 a trial.
@@ -33,6 +33,6 @@ K67 was recorded on an earlier build and not compared with 0.3.0 again; its test
 | Attempt | Result |
 |---|---|
 | A target that falls as the share of refused reads rises | Fixed only a collection's window. Of two equal brokers, one got 0.43 times the other's answers. |
-| Always 40 ms | Passed every simulation, but the table above shows no clear gain. [An earlier measurement](read-queue.md) of overload had a p99 of about 160 ms with a target of 20 ms and 125 ms with 10 ms, so it would probably worsen [K48](k48-commit-latency-in-overload.md). Not taken. |
+| Always 40 ms | Passed every simulation, but the table above shows no clear gain. [An earlier measurement](../read-queue.md) of overload had a p99 of about 160 ms with a target of 20 ms and 125 ms with 10 ms, so it would probably worsen [K48](k48-commit-latency-in-overload.md). Not taken. |
 
 **Tests.** `ReadQueueTest.theSharedWindowStopsSheddingWhenSmallBatchesCostCapacity` and `aCollectionStopsSheddingWhenSmallBatchesCostCapacity`, both expected failures.

@@ -12,5 +12,5 @@
 
 The independent tester of this fix lost an object whose only copy had a read error (`unreadable_copy_of_lost_object`). The node keeps that copy and counts as its repairer,
 so `accept-loss` refuses, and the reader serves no collection of the partition. Deleting the file that the node's warning names should end this; that was not run.
-Since 0.6.0, the node still retries the upload, but no longer offers the repair, so the segment is declared lost. That [gives up nothing](checkpoint-repair.md).
+Since 0.6.0, the node still retries the upload, but no longer offers the repair, so the segment is declared lost. That [gives up nothing](../checkpoint-repair.md).
 `UnreadableCopyTest.nodeWithAnUnreadableCopyStopsOfferingARepair` covers it. The reader still loads the partition only once the file is removed or the object is repaired.

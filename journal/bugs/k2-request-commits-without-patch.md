@@ -1,6 +1,6 @@
 # A request committed without its patch
 
-**Found by** the author of [patches](conditional-writes.md), as a stated limit. The independent tester of faults showed it in 20
+**Found by** the author of [patches](../conditional-writes.md), as a stated limit. The independent tester of faults showed it in 20
 of 20 trials, with two concurrent requests that each add 60,000 values to a document of 99,000.
 
 **Cause.** Both passed the size check before either committed. Consumers skipped the later patch and applied the rest of its

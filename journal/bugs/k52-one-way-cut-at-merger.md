@@ -1,6 +1,6 @@
 # A one-way cut at a merger slowed reads for as long as it lasted
 
-**Found by** the [simulation of the query tree](query-path-tests.md). A merger that could not hear its roots, or could not send to its
+**Found by** the [simulation of the query tree](../query-path-tests.md). A merger that could not hear its roots, or could not send to its
 readers, made reads take up to 364 ms.
 
 **Cause.** Any message from a peer counted as proof that the stream works.

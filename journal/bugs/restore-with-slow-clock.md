@@ -22,4 +22,4 @@ position P. Restore all disks, start with the clocks at C again, and write B. Ev
 and must then be served. `after_ts` is a plain integer, so the two consumers of P send the same bytes. Random timestamps would only make a collision less likely, and
 they must stay close to Unix time. `ClockFailoverTest.aReturnToABackupWithASlowWallClockSkipsEveryAbandonedTimestamp` is that case, and is an expected failure.
 
-**Later.** Release 0.6.0 [replaced this](rollbacks-and-foreign-disks.md).
+**Later.** Release 0.6.0 [replaced this](../rollbacks-and-foreign-disks.md).

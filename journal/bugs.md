@@ -435,6 +435,9 @@ New leads, not followed up:
 - Seen once: `min_ts_not_reached` 8 s after the last fault. Refusals came up to 1.4 s late on saturated cores.
 - The simulated readers of `benchmarks/fan-out` throw `IndexOutOfBoundsException` before the first trial.
 - `exclude-member` with a second fault has not been tried.
+- From the code: an erasure that a pin splits after a drop may leave deleted text of the dropped collection until the next erasure.
+- From the code: a rollback of the store between an inventory and its deletions loses that pass's objects.
+- A reader that starts over 4 s before all others of a new cluster still churns the placement.
 
 ## Documents
 

@@ -154,11 +154,15 @@ final class SumKernels {
         long groups = 0;
         for (int group = 0; group < groupCount; group++) {
             int start = startRow / 2 + Integer.SIZE * group;
-            ShortVector maxima = IntVector.fromArray(INTS, sums, start).reinterpretAsShorts();
-            for (int i = INTS.length(); i < Integer.SIZE; i += INTS.length()) {
-                maxima = maxima.max(IntVector.fromArray(INTS, sums, start + i).reinterpretAsShorts());
+            // C2 can box a vector that is carried from one iteration to the next.
+            long lanes = 0;
+            for (int i = 0; i < Integer.SIZE; i += INTS.length()) {
+                lanes |= IntVector.fromArray(INTS, sums, start + i)
+                        .reinterpretAsShorts()
+                        .compare(VectorOperators.GE, (short) cutoff)
+                        .toLong();
             }
-            groups |= (-maxima.compare(VectorOperators.GE, (short) cutoff).toLong() >>> 63) << group;
+            groups |= (-lanes >>> 63) << group;
         }
         return groups;
     }

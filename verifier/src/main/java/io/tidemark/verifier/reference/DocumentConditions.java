@@ -57,7 +57,7 @@ final class DocumentConditions {
         return hasAnyToken(index, prefixTokenIds)
                 || (hasAnyToken(index, possibleStemIds)
                         && snapshot.getLiveVersion(index).listTexts().stream()
-                                .flatMap(text -> ReferenceTokenizer.analyzeText(query.analyzer(), text).stream())
+                                .flatMap(text -> TokenCache.analyzeText(query.analyzer(), text).stream())
                                 .anyMatch(query::matchesPrefix));
     }
 

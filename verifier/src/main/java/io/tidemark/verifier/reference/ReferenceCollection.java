@@ -147,7 +147,7 @@ public final class ReferenceCollection {
         List<ReferenceToken> tokens = new ArrayList<>();
         texts.forEach((name, text) -> Collections.nCopies(
                         Objects.requireNonNull(textFieldWeights.get(name), () -> "Unknown text field " + name),
-                        ReferenceTokenizer.analyzeText(analyzer, text))
+                        TokenCache.analyzeText(analyzer, text))
                 .forEach(tokens::addAll));
         return tokens;
     }

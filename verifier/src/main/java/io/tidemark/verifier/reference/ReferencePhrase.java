@@ -48,7 +48,7 @@ record ReferencePhrase(List<String> units, boolean hasUnspacedRun) {
     }
 
     boolean matchesText(Analyzer analyzer, String text) {
-        List<ReferenceToken> tokens = ReferenceTokenizer.analyzeText(analyzer, text);
+        List<ReferenceToken> tokens = TokenCache.analyzeText(analyzer, text);
         return Collections.indexOfSubList(fromTokens(analyzer, tokens).units(), units) >= 0
                 || tokens.stream()
                         .anyMatch(token -> token.kind() != Kind.CONTRACTION && units.equals(List.of(token.term())));

@@ -1,6 +1,6 @@
 # Verifying a block once
 
-**Problem.** [Release 0.5.0](k13-open-file-damage.md) searched file mappings, and checksummed each block before and after its use. In an early profile
+**Problem.** [Release 0.5.0](bugs/k13-open-file-damage.md) searched file mappings, and checksummed each block before and after its use. In an early profile
 of `whole-corpus` at 500 queries/s, that took 5.0 of 11.9 core-ms a query. A write that was reverted within a search still needed a test of modification times.
 
 **Decision.** Searches read only anonymous memory. A file reserves an address range (`ResidentFile`). At a block's first use, a positional read copies

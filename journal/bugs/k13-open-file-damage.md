@@ -1,6 +1,6 @@
 # A reader served a file that was damaged while it was open
 
-[Verifying once](verify-once.md) has replaced this fix.
+[Verifying once](../verify-once.md) has replaced this fix.
 
 **Found by** the project's own records, as a stated limit of P2. The independent tester of the operator's tools reproduced it: after one bit
 flipped in a cached text file, 38 of 150 searches returned the wrong text with status 200.

@@ -9,5 +9,5 @@
 | Use the quota's sample in place of the host's | Rejected: an indexer alone in its container would stop yielding to the readers in other containers of a saturated host. |
 | One sample for each limit (the allowed CPUs, the group, each ancestor), and the tightest decides | Chosen. The rule for one sample is unchanged. |
 
-In `DeferrableWorkShareTest`, with a quota of an eighth of an idle host, the share is 0.3 when other processes use half of the quota and 0.04 when they
+In `DeferrableWorkShareTest`, with a quota of an eighth of an idle host, the share is 0.3 when other processes use half of the quota and 0.02 when they
 saturate it, as on a machine of the quota's size. It has not run in a real container. Version 1 of control groups is not read.

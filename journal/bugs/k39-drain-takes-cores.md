@@ -18,3 +18,17 @@ The indexer's JIT compiler and garbage collector are not limited.
 
 **`delta-backlog` still fails,** and [its runs](../scenario-runs-of-0.5.0.md) do not show that the fix reduces its refusals: both builds also refused after the drain,
 with over 14 of 16 cores busy.
+
+## The floor of 4% was too high
+
+On a Xeon with slower cores, the share in the test was 26% and 27% in two runs and below 25% in a third; 0.5.0 passed once, and took 31% on a busy machine.
+The first guess, that other processes on the core caused it, did not explain the failure on a nearly idle machine. In 40 s, the indexer's threads used:
+
+| Core-seconds | Tasks | JIT compiler | Other |
+|---|--:|--:|--:|
+| 0.5.0 | 2.1 | 4.2 | 2.1 |
+| After verifying once | 1.9 | 4.3 | 2.2 |
+
+The tasks keep to their 4%, but each second of them causes two of compilation. The floor is now 2%, and the test is unchanged. While searches saturate the
+machine, a drain can take up to twice as long (calculated). Not tried: charging the whole process to the budget, because its idle threads alone use the floor;
+and a lower priority for compiler threads, because kernels wait for their compilation.

@@ -27,7 +27,8 @@ public final class DeferrableWorkShare {
     /** With less idle time, searches queue for a CPU. */
     private static final double IDLE_CPU_SHARE = 0.2;
 
-    private static final double MIN_CPU_SHARE = 0.04;
+    /** In a new process, the JIT compiler takes twice the time of the tasks on top of this, and nothing paces it. */
+    private static final double MIN_CPU_SHARE = 0.02;
 
     private final String nodeName;
     private final ControllerClient controller;

@@ -66,7 +66,7 @@ class DeferrableWorkShareTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 1", "0.05, 0.9", "0.5, 0.3", "0.7, 0.1", "0.8, 0.04", "2, 0.04"})
+    @CsvSource({"0, 1", "0.05, 0.9", "0.5, 0.3", "0.7, 0.1", "0.8, 0.02", "2, 0.02"})
     void workGetsWhatOtherProcessesAndTheReserveLeave(double otherDemand, double expectedShare) {
         assertThat(runUpdates(otherDemand)).isCloseTo(expectedShare, within(0.01));
         assertThat(runUpdates(0)).isCloseTo(1, within(0.01));
@@ -76,7 +76,7 @@ class DeferrableWorkShareTest {
     void workYieldsWithinAQuotaOnAnIdleHost() {
         hasQuota = true;
         assertThat(runUpdates(0.5)).isCloseTo(0.3, within(0.01));
-        assertThat(runUpdates(2)).isCloseTo(0.04, within(0.01));
+        assertThat(runUpdates(2)).isCloseTo(0.02, within(0.01));
     }
 
     @Test

@@ -42,6 +42,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Disk space](disk-space.md)
 - [Erasing deleted data](erasure.md)
 - [S3 downloads resume, and a store's binding has the resolved endpoint](s3-downloads-and-endpoint.md)
+- [Verifying a block once](verify-once.md)
 
 ## Repair, backup and identity
 

@@ -437,6 +437,10 @@ New leads, not followed up:
 - `exclude-member` with a second fault has not been tried.
 - From the code: an erasure that a pin splits after a drop may leave deleted text of the dropped collection until the next erasure.
 - From the code: a rollback of the store between an inventory and its deletions loses that pass's objects.
+- A killed `backup` leaves its temporary directory. A salvage that is refused for a concurrent write can wrongly say that another checkpoint has the objects.
+- After a lost `rows` file, a salvage keeps later unversioned documents without their earlier client versions, and reports only the lost range.
+- Seen once, on saturated cores: large writes blocked one collection's hybrid searches for 100 s.
+- No test shows that a purge keeps the segments of the held checkpoints.
 - A reader that starts over 4 s before all others of a new cluster still churns the placement.
 
 ## Documents

@@ -140,3 +140,4 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Checking long and large runs](streamed-reference.md)
 - [Tests that had become easier](restored-tests.md)
 - [What is less strict than in 0.4.0](second-reading-of-changed-tests.md)
+- [How many test suites run at once](test-suites.md)

@@ -77,3 +77,24 @@ second at 0.43 core-ms, and 1,219 vector searches at 1.6.
 ## Deleted
 
 `bench rounds` ([its results](one-wide-round.md)) and `benchmarks/release-0.3.0` were last in commit `f9fa9029`.
+
+## After verifying once
+
+The same CPU type, plain HTTP, in the order run. The machine failed during the sixth run. No reported trial failed a gate.
+
+| Run | Seed | Commit | Host wait, s | Wall, s | Row | Goodput | Failed at | p50 | p99 | Core-us all | Vector | Keyword | Broker | Log | Indexer | Recall 10; 100 |
+|--:|--:|---|--:|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| 1 | 601 | 0.3.0 | 10.3 | 450 | whole-corpus | 1381 | 1415 | 64 | 129 | 4160 | 2356 | 717 | 713 | 282 | 92 | .995; .972 |
+| | | | | | real-text | 1128 | 1156 | 58 | 121 | 5193 | 2445 | 1433 | 737 | 328 | 249 | 1.000; .974 |
+| 2 | 601 | f9e530e7 | **283.5** | 489 | whole-corpus | 1247 | 1278 | 22 | 116 | 5241 | 2116 | 1485 | 997 | 485 | 157 | .988; .945 |
+| | | | | | real-text | 793 | 829 | 13 | 43 | 6780 | 2317 | 2373 | 1208 | 660 | 223 | .998; .953 |
+| 3 | 602 | 0.3.0 | **70.4** | 490 | whole-corpus | 1081 | 1131 | 56 | 115 | 4605 | 2418 | 774 | 751 | 341 | 321 | 1.000; .968 |
+| | | | | | real-text | 748 | 820 | 46 | 87 | 5613 | 2445 | 1503 | 934 | 528 | 204 | 1.000; .971 |
+| 4 | 602 | f9e530e7 | 0.7 | 426 | whole-corpus | 1859 | 1905 | 24 | 122 | 3866 | 1655 | 1078 | 707 | 299 | 127 | .993; .947 |
+| | | | | | real-text | 1367 | 1401 | 21 | 133 | 5187 | 1751 | 1933 | 848 | 398 | 257 | .990; .950 |
+| 5 | 603 | 0.3.0 | 0.7 | 450 | whole-corpus | 1808 | 1849 | 67 | 113 | 3355 | 1986 | 596 | 508 | 191 | 74 | .998; .968 |
+| | | | | | real-text | 1526 | 1564 | 59 | 105 | 3983 | 1888 | 1128 | 624 | 239 | 104 | .998; .967 |
+
+The pairs' ratios to 0.3.0 (0.90 and 0.70; 1.72 and 1.83) reflect the host, which disturbed runs 2 and 3. The steal time within the trials was at most 0.2% even
+then. The undisturbed runs 4 and 5 give 1.03 and 0.90, on different seeds. Vector batches still average under 5 queries, and the keyword readers cost 1.7 to 1.8
+times those of 0.3.0.

@@ -2,6 +2,7 @@ package io.tidemark.index.vector;
 
 import io.tidemark.api.proto.Hits;
 import io.tidemark.index.vector.search.BatchSearch;
+import io.tidemark.index.work.TaskRunner;
 import java.util.List;
 
 /**
@@ -23,6 +24,11 @@ public final class VectorSearch {
      * read its memory once.
      */
     public static List<Hits> searchBatch(List<VectorQuery> queries) {
+        return searchBatch(queries, TaskRunner.SERIAL);
+    }
+
+    /** As {@link #searchBatch(List)}, and may use the threads of {@code runner}. */
+    public static List<Hits> searchBatch(List<VectorQuery> queries, TaskRunner runner) {
         return searchBatch(queries, MIN_LIST_DOCUMENT_COUNT);
     }
 

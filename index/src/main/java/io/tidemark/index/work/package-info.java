@@ -1,5 +1,5 @@
 /**
- * Meters a query's work, so that long loops check its deadline.
+ * Meters a query's work, so that long loops check its deadline, and splits a batch over threads.
  */
 @NullMarked
 package io.tidemark.index.work;

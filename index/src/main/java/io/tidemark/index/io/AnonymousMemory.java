@@ -20,7 +20,10 @@ final class AnonymousMemory {
     private static final int MAP_ANONYMOUS = IS_LINUX ? 0x20 : 0x1000;
     private static final int MAP_NORESERVE = IS_LINUX ? 0x4000 : 0;
     private static final int MADV_DONTNEED = 4;
+    private static final int MADV_HUGEPAGE = 14;
     private static final int MADV_NOHUGEPAGE = 15;
+    private static final int MADV_POPULATE_WRITE = 23;
+    private static final long HUGE_PAGE_BYTES = 2 << 20;
 
     private static final MethodHandle MMAP =
             findFunction("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
@@ -47,7 +50,11 @@ final class AnonymousMemory {
     }
 
     /** The caller passes the result to {@link #freeRange}. */
-    static MemorySegment reserveRange(long sizeBytes) {
+    static MemorySegment reserveRange(long minSizeBytes) {
+        // Linux aligns a range of whole huge pages.
+        long sizeBytes = minSizeBytes < HUGE_PAGE_BYTES
+                ? minSizeBytes
+                : Math.ceilDiv(minSizeBytes, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
         long address =
                 callFunction(MMAP, 0L, sizeBytes, PROT_READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0L);
         if (address == -1) {
@@ -58,6 +65,26 @@ final class AnonymousMemory {
             var _ = callFunction(MADVISE, address, sizeBytes, MADV_NOHUGEPAGE);
         }
         return MemorySegment.ofAddress(address).reinterpret(sizeBytes);
+    }
+
+    /** Allocates all pages of {@code range}, as huge pages where possible. If a call fails, the first writes allocate them. */
+    static void populatePages(MemorySegment range) {
+        if (!IS_LINUX) {
+            return;
+        }
+        boolean isLarge = range.byteSize() >= HUGE_PAGE_BYTES;
+        if (isLarge) {
+            var _ = callFunction(MADVISE, range.address(), range.byteSize(), MADV_HUGEPAGE);
+        }
+        // Each call holds a lock for which the process's calls of mmap wait.
+        for (long offset = 0; offset < range.byteSize(); offset += HUGE_PAGE_BYTES) {
+            long length = Math.min(HUGE_PAGE_BYTES, range.byteSize() - offset);
+            var _ = callFunction(MADVISE, range.address() + offset, length, MADV_POPULATE_WRITE);
+        }
+        if (isLarge) {
+            // The huge pages stay, but the kernel does not fill one again of which a part was released.
+            var _ = callFunction(MADVISE, range.address(), range.byteSize(), MADV_NOHUGEPAGE);
+        }
     }
 
     /** A {@code range} that does not consist of whole pages is only zeroed. */

@@ -9,7 +9,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
  * guards all writes to their memory and to their word of the file's active bits.
  *
  * <pre>
- * absent   -> active    activateBlocks reads and verifies the block
+ * absent   -> active    activateBlocks reads and verifies the block; or addPreloadedBlocks
  * active   -> inactive  deactivateBlocks; running reads may still use the block
  * inactive -> active    activateBlocks, without I/O
  * inactive -> absent    releaseInactiveBlocks, after those reads have ended
@@ -47,10 +47,17 @@ final class Extent {
         file.setActiveBlocks(index, loadedBlocks & ~inactiveBlocks);
     }
 
+    /** The file has loaded {@code blocks} and counted them as resident, before any use of the extent. */
+    synchronized void addPreloadedBlocks(long blocks) {
+        loadedBlocks = blocks;
+        file.setActiveBlocks(index, blocks);
+        enqueueIfLoaded();
+    }
+
     /** Returns the size of the blocks in bytes. */
     synchronized long deactivateBlocks() {
         inactiveBlocks = loadedBlocks;
-        file.setActiveBlocks(index, 0);
+        file.clearActiveBlocks(index);
         return countBytes(inactiveBlocks);
     }
 
@@ -76,14 +83,14 @@ final class Extent {
                 file.verifyLoadedBlock(getFirstBlock(remaining));
             }
         } catch (DamagedBlockException damage) {
-            file.setActiveBlocks(index, 0);
+            file.clearActiveBlocks(index);
             throw damage;
         }
     }
 
     /** Call it before the file's addresses are freed. A pending release then touches no page. */
     synchronized void discardBlocks() {
-        file.setActiveBlocks(index, 0);
+        file.clearActiveBlocks(index);
         if (isQueued) {
             ResidentMemory.removeExtent(this, countBytes(loadedBlocks));
         }

@@ -62,7 +62,7 @@ public sealed class MemoryReader permits ResidentFile {
         MemorySegment.copy(data, ValueLayout.JAVA_BYTE, offset, destination, destinationOffset, length);
     }
 
-    /** As {@link #copyBytes}, for bytes that are rarely read again. Each call reads and verifies the file, and keeps nothing. */
+    /** As {@link #copyBytes}, for bytes that are rarely read again. Unless the whole file is resident, each call reads and verifies it. */
     public void copyWithoutLoading(MemorySegment data, long offset, byte[] destination, int length) {
         copyBytes(data, offset, destination, length);
     }

@@ -23,14 +23,17 @@ import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file's image in anonymous memory. A block is read and verified at its first use, and stays until {@link ResidentMemory} evicts
- * it. Other blocks read as zeros, so every access goes through the methods of {@link MemoryReader}. Those that copy need no {@link
- * ProtectedRead}: they repeat the copy within one if a page of the file was released meanwhile. Thread-safe. See
- * journal/verify-once.md.
+ * A file's image in anonymous memory. A block is read and verified by {@link #preloadFile} or at its first use, and stays until
+ * {@link ResidentMemory} evicts it. Other blocks read as zeros, so every access goes through the methods of {@link MemoryReader}.
+ * Those that copy need no {@link ProtectedRead}: they repeat the copy within one if a page of the file was released meanwhile.
+ * Thread-safe. See journal/verify-once.md.
  */
 public final class ResidentFile extends MemoryReader {
     /** A scrub sleeps after each report, and a wake-up costs more than verifying one block. */
     private static final int PROGRESS_REPORT_BYTES = 2 << 20;
+
+    /** True in tests. Finding the thread's {@link ProtectedRead} costs more than the rest of {@link #loadRange}. */
+    private static final boolean CHECKS_EVERY_READ = ResidentFile.class.desiredAssertionStatus();
 
     private static final int BUFFER_BYTES = 16 * BLOCK_BYTES;
     private static final int EXTENT_BYTES = Long.SIZE * BLOCK_BYTES;
@@ -39,6 +42,9 @@ public final class ResidentFile extends MemoryReader {
     private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
     private static final AtomicLongFieldUpdater<ResidentFile> RELEASE_COUNT =
             AtomicLongFieldUpdater.newUpdater(ResidentFile.class, "releaseCount");
+
+    @SuppressWarnings("restricted") // The launcher enables native access.
+    private static final MemorySegment ALL_MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
     private final Path path;
     private final PositionalReader reader;
@@ -54,6 +60,9 @@ public final class ResidentFile extends MemoryReader {
 
     /** Incremented after a block's bit is cleared, and before its page is released. */
     private volatile long releaseCount;
+
+    /** Stands for all bits of {@link #activeBlocks}. It is cleared before the first of them, and never set again. */
+    private volatile boolean isWhollyActive;
 
     private volatile long damagedOffset = -1;
 
@@ -118,28 +127,72 @@ public final class ResidentFile extends MemoryReader {
         return path;
     }
 
+    /**
+     * Loads all blocks, unless more than {@code budgetShare} of the {@link ResidentMemory} would then be in use. They are evicted
+     * like any others. Call it before any read of the file.
+     */
+    public void preloadFile(double budgetShare) {
+        long blockCount = checksums.byteSize() / Integer.BYTES;
+        long sizeBytes = blockCount << BLOCK_BITS;
+        if (!ResidentMemory.tryRecordLoad(sizeBytes, budgetShare)) {
+            return;
+        }
+        try {
+            AnonymousMemory.populatePages(range.asSlice(0, sizeBytes));
+            copyFromFile(0, blockCount);
+        } catch (RuntimeException | Error failure) {
+            releasePages(0, blockCount);
+            ResidentMemory.recordEviction(sizeBytes);
+            throw failure;
+        }
+        // Eviction can find an extent only after this write.
+        isWhollyActive = true;
+        for (int extent = 0; extent < extents.length; extent++) {
+            extents[extent].addPreloadedBlocks(extent == extents.length - 1 ? -1L >>> -blockCount : -1L);
+        }
+    }
+
     @Override
     public long readLong(MemorySegment data, long offset) {
-        long initialReleaseCount = releaseCount;
-        if (isWordActive(getPosition(data, offset), Long.BYTES)) {
-            long value = data.get(Columns.LONG, offset);
-            if (hasNoReleaseSince(initialReleaseCount)) {
+        if (isWhollyActive) {
+            long value = ALL_MEMORY.get(Columns.LONG, getCheckedAddress(data, offset, Long.BYTES));
+            if (isStillWhollyActive()) {
                 return value;
             }
         }
-        return loadNumber(data, offset, Long.BYTES);
+        return readNumber(data, offset, Long.BYTES);
     }
 
     @Override
     public int readInt(MemorySegment data, long offset) {
+        if (isWhollyActive) {
+            int value = ALL_MEMORY.get(Columns.INT, getCheckedAddress(data, offset, Integer.BYTES));
+            if (isStillWhollyActive()) {
+                return value;
+            }
+        }
+        return (int) readNumber(data, offset, Integer.BYTES);
+    }
+
+    /** The mask lets the compiler prove the bounds of {@link #ALL_MEMORY}. */
+    private static long getCheckedAddress(MemorySegment data, long offset, int sizeBytes) {
+        return (data.address() + Objects.checkIndex(offset, data.byteSize() - (sizeBytes - 1))) & (-1L >>> 2);
+    }
+
+    private boolean isStillWhollyActive() {
+        VarHandle.acquireFence();
+        return isWhollyActive;
+    }
+
+    private long readNumber(MemorySegment data, long offset, int sizeBytes) {
         long initialReleaseCount = releaseCount;
-        if (isWordActive(getPosition(data, offset), Integer.BYTES)) {
-            int value = data.get(Columns.INT, offset);
+        if (isWordActive(getPosition(data, offset), sizeBytes)) {
+            long value = sizeBytes == Long.BYTES ? data.get(Columns.LONG, offset) : data.get(Columns.INT, offset);
             if (hasNoReleaseSince(initialReleaseCount)) {
                 return value;
             }
         }
-        return (int) loadNumber(data, offset, Integer.BYTES);
+        return loadNumber(data, offset, sizeBytes);
     }
 
     private long loadNumber(MemorySegment data, long offset, int sizeBytes) {
@@ -166,6 +219,12 @@ public final class ResidentFile extends MemoryReader {
     @Override
     public void copyWithoutLoading(MemorySegment data, long offset, byte[] destination, int length) {
         long start = getPosition(data, Objects.checkFromIndexSize(offset, length, data.byteSize()));
+        if (isWhollyActive) {
+            super.copyBytes(data, offset, destination, 0, length);
+            if (isStillWhollyActive()) {
+                return;
+            }
+        }
         for (int copiedBytes = 0, count; copiedBytes < length; copiedBytes += count) {
             long position = start + copiedBytes;
             int blockOffset = (int) position & (BLOCK_BYTES - 1);
@@ -177,14 +236,19 @@ public final class ResidentFile extends MemoryReader {
 
     @Override
     public void loadRange(MemorySegment data, long offset, long length) {
-        ProtectedRead.checkActive();
+        if (CHECKS_EVERY_READ || !isWhollyActive) {
+            ProtectedRead.checkActive();
+        }
         activateRange(getPosition(data, Objects.checkFromIndexSize(offset, length, data.byteSize())), length);
     }
 
     private void activateRange(long start, long length) {
-        if (length == 0) {
-            return;
+        if (!isWhollyActive && length > 0) {
+            activateBlocks(start, length);
         }
+    }
+
+    private void activateBlocks(long start, long length) {
         long lastBlock = (start + length - 1) >>> BLOCK_BITS;
         for (long block = start >>> BLOCK_BITS; block <= lastBlock; block = (block | (Long.SIZE - 1)) + 1) {
             int extent = (int) (block >>> 6);
@@ -220,7 +284,12 @@ public final class ResidentFile extends MemoryReader {
         WORDS.setVolatile(activeBlocks, extent, blocks);
     }
 
-    void copyFromFile(long firstBlock, int blockCount) {
+    void clearActiveBlocks(int extent) {
+        isWhollyActive = false;
+        setActiveBlocks(extent, 0);
+    }
+
+    void copyFromFile(long firstBlock, long blockCount) {
         long end = Math.min(content.byteSize(), (firstBlock + blockCount) << BLOCK_BITS);
         for (long start = firstBlock << BLOCK_BITS; start < end; start += BUFFER_BYTES) {
             int length = (int) Math.min(BUFFER_BYTES, end - start);
@@ -228,9 +297,9 @@ public final class ResidentFile extends MemoryReader {
         }
     }
 
-    void releasePages(long firstBlock, int blockCount) {
+    void releasePages(long firstBlock, long blockCount) {
         RELEASE_COUNT.incrementAndGet(this);
-        AnonymousMemory.releasePages(range.asSlice(firstBlock << BLOCK_BITS, (long) blockCount << BLOCK_BITS));
+        AnonymousMemory.releasePages(range.asSlice(firstBlock << BLOCK_BITS, blockCount << BLOCK_BITS));
     }
 
     /** Returns the thread's buffer with at least {@code minLength} bytes of the file, from the block boundary {@code start}. */

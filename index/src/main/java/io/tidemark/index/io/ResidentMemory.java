@@ -87,6 +87,16 @@ public final class ResidentMemory {
         LOADED_BYTES.add(sizeBytes);
     }
 
+    /** As {@link #recordLoad}, but returns false if more than {@code budgetShare} of the budget, less its headroom, would be in use. */
+    static boolean tryRecordLoad(long sizeBytes, double budgetShare) {
+        long limitBytes = (long) (budgetShare * computeEvictionThresholdBytes()) - sizeBytes;
+        if (RESIDENT_BYTES.getAndUpdate(bytes -> bytes > limitBytes ? bytes : bytes + sizeBytes) > limitBytes) {
+            return false;
+        }
+        LOADED_BYTES.add(sizeBytes);
+        return true;
+    }
+
     static void recordEviction(long sizeBytes) {
         RESIDENT_BYTES.addAndGet(-sizeBytes);
         EVICTED_BYTES.add(sizeBytes);
@@ -136,7 +146,11 @@ public final class ResidentMemory {
     }
 
     private static long computeExcessBytes() {
-        return RESIDENT_BYTES.get() - (budgetBytes - budgetBytes / HEADROOM_DIVISOR);
+        return RESIDENT_BYTES.get() - computeEvictionThresholdBytes();
+    }
+
+    private static long computeEvictionThresholdBytes() {
+        return budgetBytes - budgetBytes / HEADROOM_DIVISOR;
     }
 
     /** Evicts at most the excess at its start, so that the loads of other threads cannot prolong it. */

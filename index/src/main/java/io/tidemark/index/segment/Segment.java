@@ -7,10 +7,9 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -40,7 +39,7 @@ public final class Segment extends RowSource implements AutoCloseable {
     /** Verifies and opens a segment; throws {@link CorruptSegmentException} for a missing or damaged file. */
     public static Segment openSegment(Path directory, SegmentInfo info, List<IndexComponent<?>> components)
             throws IOException {
-        try (VerifiedFiles verifiedFiles = new VerifiedFiles()) {
+        try (VerifiedFiles verifiedFiles = new VerifiedFiles(/* isPreloading= */ false)) {
             return mapSegment(directory, info, components, verifiedFiles, 0, List.of());
         }
     }
@@ -51,7 +50,6 @@ public final class Segment extends RowSource implements AutoCloseable {
      * @param hiddenThroughTs rows that committed at or below it are in no snapshot, because another segment has them
      * @param newerSources passed to {@link #resolveEnds} before the components open, so that no query has to catch up
      */
-    @SuppressWarnings("MustBeClosedChecker") // The segment owns the arena.
     public static Segment mapSegment(
             Path directory,
             SegmentInfo info,
@@ -60,13 +58,11 @@ public final class Segment extends RowSource implements AutoCloseable {
             long hiddenThroughTs,
             List<? extends RowSource> newerSources)
             throws IOException {
-        verifiedFiles.verifySegment(directory, info, components);
-        Arena arena = Arena.ofShared();
-        List<ResidentFile> openFiles = new ArrayList<>();
-        SegmentFiles.ContentOpener opener = (path, _) -> {
-            openFiles.add(ResidentFile.openFile(path, verifiedFiles.getChecksums(path), arena));
-            return openFiles.getLast().getContent();
-        };
+        VerifiedFiles.OpenFiles files = verifiedFiles.takeFiles(directory, info, components);
+        Arena arena = files.arena();
+        List<ResidentFile> openFiles = List.copyOf(files.filesByPath().values());
+        SegmentFiles.ContentOpener opener = (path, _) ->
+                Objects.requireNonNull(files.filesByPath().get(path)).getContent();
         String extension = SegmentFiles.ROWS_EXTENSION;
         try {
             MemorySegment rowsBody =
@@ -141,7 +137,7 @@ public final class Segment extends RowSource implements AutoCloseable {
 
     /** Returns one for each open file. They can be used without a reference. */
     public List<ResidentFile> getOpenFiles() {
-        return Collections.unmodifiableList(openFiles);
+        return openFiles;
     }
 
     public SegmentInfo getInfo() {

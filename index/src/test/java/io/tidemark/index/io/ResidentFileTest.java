@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -75,6 +76,43 @@ class ResidentFileTest {
             }
         }
         assertThat(ResidentMemory.getResidentBytes()).isZero();
+    }
+
+    @Test
+    void concurrentReadsAreExactWhileAPreloadedFileIsEvicted() throws Exception {
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (int round = 0; round < 100; round++) {
+                ResidentMemory.setBudgetBytes(2L * SIZE_BYTES);
+                try (Arena arena = Arena.ofShared()) {
+                    ResidentFile file = openFile(arena);
+                    file.preloadFile(1);
+                    assertThat(ResidentMemory.getResidentBytes()).isGreaterThan(SIZE_BYTES);
+                    Random random = new Random(round);
+                    CountDownLatch started = new CountDownLatch(1);
+                    Future<?> reader = executor.submit(() -> {
+                        started.countDown();
+                        checkRandomReads(file, random, 200);
+                    });
+                    started.await();
+                    ResidentMemory.setBudgetBytes(0);
+                    ResidentMemory.enforceBudget();
+                    reader.get();
+                }
+            }
+        }
+        assertThat(ResidentMemory.getResidentBytes()).isZero();
+    }
+
+    @Test
+    void preloadKeepsNothingOfAnOversizedOrDamagedFile() throws IOException {
+        try (Arena arena = Arena.ofShared()) {
+            ResidentFile file = openFile(arena);
+            file.preloadFile(0.5);
+            assertThat(ResidentMemory.getResidentBytes()).isZero();
+            damageFile(SIZE_BYTES - 1);
+            assertThatThrownBy(() -> file.preloadFile(1)).isInstanceOf(DamagedBlockException.class);
+            assertThat(ResidentMemory.getResidentBytes()).isZero();
+        }
     }
 
     @Test

@@ -42,12 +42,28 @@ class EvictionTest extends OpenSegmentFixture {
                 .filter(file -> !file.getExtension().equals("text"))
                 .mapToLong(file -> file.getSizeBytes())
                 .sum();
+        // No file fits.
+        ResidentMemory.setBudgetBytes(segment.getFilesList().stream()
+                .mapToLong(file -> file.getSizeBytes())
+                .min()
+                .orElseThrow());
+        long loadedBytes = ResidentMemory.getLoadedBytes();
         try (PartitionIndex index = openIndex()) {
-            assertThat(ResidentMemory.getResidentBytes()).isLessThan(indexBytes / 3);
+            removeBudget();
+            assertThat(ResidentMemory.getLoadedBytes() - loadedBytes).isLessThan(indexBytes / 3);
             assertThat(runAllQueries(index)).hasSize(QUERY_COUNT);
             assertThat(ResidentMemory.getResidentBytes()).isGreaterThan(indexBytes / 2);
         }
         assertThat(ResidentMemory.getResidentBytes()).isZero();
+    }
+
+    @Test
+    void firstSearchesOfAPreloadedSegmentReadNoFile() throws IOException {
+        try (PartitionIndex index = openIndex()) {
+            long checksummedBytes = ResidentMemory.getChecksummedBytes();
+            assertThat(runAllQueries(index)).hasSize(QUERY_COUNT);
+            assertThat(ResidentMemory.getChecksummedBytes()).isEqualTo(checksummedBytes);
+        }
     }
 
     @ParameterizedTest

@@ -98,3 +98,22 @@ The same CPU type, plain HTTP, in the order run. The machine failed during the s
 The pairs' ratios to 0.3.0 (0.90 and 0.70; 1.72 and 1.83) reflect the host, which disturbed runs 2 and 3. The steal time within the trials was at most 0.2% even
 then. The undisturbed runs 4 and 5 give 1.03 and 0.90, on different seeds. Vector batches still average under 5 queries, and the keyword readers cost 1.7 to 1.8
 times those of 0.3.0.
+
+Against 0.5.0, with `--quick` at 500 and 300 queries a second, in the order run. No run had a refusal, a wrong answer or a failed gate.
+
+| Run | Commit | Host wait, s | Row | p50 | p99 | Core-us all | Vector | Keyword | Broker | Log | Indexer | Steal % |
+|--:|---|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 0.5.0 | 15.9 | whole-corpus | 16.2 | 66.5 | 12280 | 6313 | 2532 | 1911 | 1246 | 278 | 0.1 |
+| | | | real-text | 11.8 | 31.0 | 14067 | 6071 | 3776 | 2194 | 1636 | 390 | 0.0 |
+| 2 | 15603163 | 4.6 | whole-corpus | 8.8 | 23.6 | 7209 | 2437 | 1659 | 1835 | 1044 | 234 | 0.1 |
+| | | | real-text | 8.1 | 19.5 | 10089 | 2853 | 2808 | 2278 | 1700 | 450 | 0.0 |
+| 3 | 0.5.0 | 41.9 | whole-corpus | 14.6 | 49.8 | 11293 | 5835 | 2363 | 1767 | 1072 | 255 | 0.0 |
+| | | | real-text | 12.5 | 30.2 | 14759 | 6411 | 3926 | 2289 | 1732 | 401 | 0.0 |
+| 4 | 15603163 | 3.6 | whole-corpus | 8.1 | 19.1 | 6993 | 2393 | 1609 | 1762 | 997 | 232 | 0.0 |
+| | | | real-text | 7.5 | 19.3 | 9408 | 2651 | 2699 | 2170 | 1537 | 351 | 0.0 |
+| 5 | 0.5.0 | 80.1 | whole-corpus | 15.3 | 46.9 | 11603 | 6057 | 2411 | 1801 | 1130 | 204 | 0.0 |
+| | | | real-text | 11.8 | 31.7 | 13793 | 6044 | 3666 | 2151 | 1630 | 302 | 0.0 |
+| 6 | 15603163 | **355.7** | whole-corpus | 12.0 | 38.5 | 8400 | 2764 | 1919 | 2115 | 1289 | 312 | 16.4 |
+| | | | real-text | 9.7 | 23.5 | 11320 | 3143 | 3104 | 2621 | 1984 | 467 | 1.2 |
+
+CPU a query over 0.5.0's, by pair: whole-corpus 0.59, 0.62, 0.72 (medians 11,603 to 7,209); real-text 0.72, 0.64, 0.82 (14,067 to 10,089). The gain is in the readers.

@@ -1,4 +1,4 @@
-# One Prometheus job scrapes the brokers of one cluster. docs/operations.md says what to do about each alert.
+# One Prometheus job scrapes the brokers of one cluster. docs/monitoring.md says what to do about each alert.
 groups:
   - name: tidemark
     rules:

@@ -1,6 +1,6 @@
 package io.tidemark.api;
 
-/** A step of a read or write whose duration a broker reports; {@code docs/operations.md} describes each. */
+/** A step of a read or write whose duration a broker reports; {@code docs/monitoring.md} describes each. */
 public enum Stage {
     SNAPSHOT,
     ADMISSION,

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** The procedures of docs/operations.md for replacing controller and log nodes, on real processes under writes. */
+/** The procedures of docs/runbooks.md for replacing controller and log nodes, on real processes under writes. */
 class MemberReplacementTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;

@@ -56,7 +56,7 @@ class MonitoringTest {
 
     @Test
     void theManualListsEveryMetricAndAlert() throws IOException {
-        String manual = Files.readString(Path.of("../docs/operations.md"));
+        String manual = Files.readString(Path.of("../docs/monitoring.md"));
         assertThat(findNames(METRIC_FAMILY, metrics)).isNotEmpty().isSubsetOf(findNames(METRIC_NAME, manual));
         assertThat(manual)
                 .contains(findNames(

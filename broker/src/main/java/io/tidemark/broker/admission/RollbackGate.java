@@ -14,7 +14,7 @@ public final class RollbackGate {
             throw new TidemarkException(
                     ErrorCode.UNAVAILABLE,
                     "Node " + nodeName + " has seen writes that the controllers lack, so they run on old copies of"
-                            + " their disks; see its log, and \"All controllers are lost\" in docs/operations.md");
+                            + " their disks; see its log, and \"All controllers are lost\" in docs/runbooks.md");
         }
     }
 }

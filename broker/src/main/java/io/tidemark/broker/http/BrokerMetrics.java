@@ -27,7 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** The broker's Prometheus metrics; {@code docs/operations.md} lists them. */
+/** The broker's Prometheus metrics; {@code docs/monitoring.md} lists them. */
 public final class BrokerMetrics implements AutoCloseable {
     private static final double MICROS_PER_SECOND = 1e6;
 

@@ -124,7 +124,7 @@ final class LocalView implements ClusterView {
     private IllegalStateException createRollbackFailure(ViewUpdate update) {
         return new IllegalStateException("Cut " + update.getCut().getTs() + " does not continue the view at "
                 + latestCut.getTs() + ", so the controllers run on old copies of their disks; see"
-                + " \"All controllers are lost\" in docs/operations.md");
+                + " \"All controllers are lost\" in docs/runbooks.md");
     }
 
     /** Returns true if the controllers have sent a view that lacks the last write of this one. */

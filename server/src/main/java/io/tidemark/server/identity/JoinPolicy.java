@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 record JoinPolicy(StoredIdentity stored, int controllerCount, boolean isListedController) {
     static final String LOST_CONTROLLERS_ADVICE = "Give the controllers their own disks. If all of those are lost,"
-            + " see \"All controllers are lost\" in docs/operations.md";
+            + " see \"All controllers are lost\" in docs/runbooks.md";
 
     /**
      * Returns {@link ClusterId#UNASSIGNED} to create a cluster, or null if the replies do not decide.

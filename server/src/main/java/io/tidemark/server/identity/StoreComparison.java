@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 /** Finds out whether an object store is newer or older than the controllers' state. */
 final class StoreComparison {
     static final String ROLLBACK_ADVICE = "Stop the cluster, and give them their current disks. If those are lost,"
-            + " see \"All controllers are lost\" in docs/operations.md";
+            + " see \"All controllers are lost\" in docs/runbooks.md";
 
     private static final Logger LOG = LoggerFactory.getLogger(StoreComparison.class);
     private static final int MAX_SAMPLED_FILE_COUNT = 8;

@@ -419,6 +419,8 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | `/dev/full`, `finishImport` | Fixed: [entry](bugs/commands-exit-zero-on-failure.md) |
 | `_commit_lock` across `fork` | Not reproduced in 1,413 forks |
 | An import's lease on a low disk | Not run; by the code, `DiskSpaceGate` exempts an empty write as it does deletes |
+| An erasure that a pin splits after a drop | Reproduced in `ErasuresTest`, and fixed: the erasure at the pin was not pending at the drop, so it trusted a manifest from which the drop had removed the deletes |
+| A rollback of the store between an inventory and its deletions | A limit: no store deletes one object on the condition that others exist |
 | `runBatch` | Fixed: [entry](bugs/java-batch-waits-for-large-response.md) |
 
 New leads, not followed up:
@@ -435,8 +437,6 @@ New leads, not followed up:
 - Seen once: `min_ts_not_reached` 8 s after the last fault. Refusals came up to 1.4 s late on saturated cores.
 - The simulated readers of `benchmarks/fan-out` throw `IndexOutOfBoundsException` before the first trial.
 - `exclude-member` with a second fault has not been tried.
-- From the code: an erasure that a pin splits after a drop may leave deleted text of the dropped collection until the next erasure.
-- From the code: a rollback of the store between an inventory and its deletions loses that pass's objects.
 - A killed `backup` leaves its temporary directory. A salvage that is refused for a concurrent write can wrongly say that another checkpoint has the objects.
 - After a lost `rows` file, a salvage keeps later unversioned documents without their earlier client versions, and reports only the lost range.
 - Seen once, on saturated cores: large writes blocked one collection's hybrid searches for 100 s.

@@ -189,12 +189,22 @@ public final class Erasures {
                         erasure.toBuilder().setIsSplit(true).build());
                 if (coveredTs < gcHorizonTs) {
                     pending.add(erasure.toBuilder().setTs(gcHorizonTs).build());
+                    addDropsAfter(gcHorizonTs);
                     coveredTs = gcHorizonTs;
                     plannedThroughTs = Math.min(plannedThroughTs, gcHorizonTs - 1);
                 }
             }
         }
         pending.sort(Comparator.comparingLong(Erasure::getTs));
+    }
+
+    /** An erasure that is added at an earlier timestamp was not pending at these drops, so {@link #addLaterDrop} has missed it. */
+    private void addDropsAfter(long erasureTs) {
+        drops.stream()
+                .filter(drop -> drop.getTs() > erasureTs)
+                .map(ErasureSnapshot.Drop::getCollection)
+                .forEach(collection -> streamPartitions(collection)
+                        .forEach(partition -> addLaterDroppedId(partition, collection.getId())));
     }
 
     private List<Erasure> listScheduled() {
@@ -265,14 +275,19 @@ public final class Erasures {
                     .filter(erasure ->
                             manifest.getFlushedTs() < erasure.getTs() || hasCollection(manifest, collection.getId()))
                     .anyMatch(erasure -> isUnmerged(erasure, manifest))) {
-                plan.putTargets(
-                        partition,
-                        getTarget(partition).toBuilder()
-                                .addLaterDroppedIds(collection.getId())
-                                .build());
-                hasPlanChanged = true;
+                addLaterDroppedId(partition, collection.getId());
             }
         });
+    }
+
+    private void addLaterDroppedId(int partition, long collectionId) {
+        ErasurePlan.Target target = getTarget(partition);
+        if (!target.getLaterDroppedIdsList().contains(collectionId)) {
+            plan.putTargets(
+                    partition,
+                    target.toBuilder().addLaterDroppedIds(collectionId).build());
+            hasPlanChanged = true;
+        }
     }
 
     private static boolean hasCollection(PartitionManifest manifest, long collectionId) {

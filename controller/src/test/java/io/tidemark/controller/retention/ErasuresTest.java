@@ -252,16 +252,41 @@ class ErasuresTest {
     void pinDelaysOnlyTheErasureOfLaterDeletions() {
         reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
         long pinnedTs = state.getLatestTs();
-        for (int hour = 0; hour < 26; hour++) {
-            executeCommand(ControllerFixtures.setPin(
-                    "export", pinnedTs, Duration.ofHours(2).toMillis()));
-            advanceClock(Duration.ofHours(1));
-            flushPartitions();
-        }
+        holdPin(pinnedTs, 26);
         assertThat(getStatus().getErasedThroughTs()).isEqualTo(pinnedTs);
         assertThat(getStatus().getOverdueErasure().getBlockersList())
                 .extracting(ErasureStatus.Blocker::getName)
                 .containsExactly("export");
+    }
+
+    @Test
+    void aDropAfterAPinDoesNotHideTheDeletesBeforeIt() {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        SegmentInfo upserts = ControllerFixtures.createSegment("a1-upserts", 0, state.getLatestTs())
+                .setMinEndTs(Long.MAX_VALUE)
+                .addAllCollectionIds(List.of(1L, 2L))
+                .build();
+        flushPartitions(upserts);
+        flushPartitions(ControllerFixtures.createSegment("a1-deletes", upserts.getThroughTs(), state.getLatestTs())
+                .addCollectionIds(1)
+                .build());
+        long pinnedTs = state.getLatestTs();
+        holdPin(pinnedTs, 1);
+        executeCommand(ControllerFixtures.dropCollection(1));
+        executeCommand(ControllerFixtures.editManifest(
+                ManifestEdit.newBuilder().setAttemptId(1).addRemovedSegments("a1-deletes")));
+        holdPin(pinnedTs, 26);
+        assertThat(getPlan().getCleanupTimestampsList()).isEmpty();
+
+        executeCommand(ControllerFixtures.editManifest(ManifestEdit.newBuilder()
+                .setAttemptId(1)
+                .addRemovedSegments("a1-upserts")
+                .addAddedSegments(upserts.toBuilder()
+                        .setName("a1-new")
+                        .clearCollectionIds()
+                        .addCollectionIds(2))));
+        holdPin(pinnedTs, 1);
+        assertThat(getPlan().getCleanupTimestampsList()).hasSize(1);
     }
 
     @Test
@@ -311,6 +336,15 @@ class ErasuresTest {
                 .filteredOn(Pin::getHoldsChanges)
                 .as("pins that hold changes")
                 .hasSize(1);
+    }
+
+    private void holdPin(long pinnedTs, int hourCount) {
+        for (int hour = 0; hour < hourCount; hour++) {
+            executeCommand(ControllerFixtures.setPin(
+                    "export", pinnedTs, Duration.ofHours(2).toMillis()));
+            advanceClock(Duration.ofHours(1));
+            flushPartitions();
+        }
     }
 
     private void reportInventory() {

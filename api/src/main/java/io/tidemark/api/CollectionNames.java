@@ -15,7 +15,12 @@ public final class CollectionNames {
     private CollectionNames() {}
 
     public static String createHiddenName(String baseName) {
-        return baseName + SEPARATOR + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+        return createHiddenName(baseName, new SecureRandom().nextLong());
+    }
+
+    /** The workers of a bulk load derive {@code suffix} from the load's id, and so find one collection. */
+    public static String createHiddenName(String baseName, long suffix) {
+        return baseName + SEPARATOR + HexFormat.of().toHexDigits(suffix);
     }
 
     public static boolean isHidden(String name) {

@@ -23,5 +23,8 @@ public final class Limits {
     public static final int MAX_VECTOR_DIMENSION_COUNT = 1_536;
     public static final int MAX_TIMEOUT_MS = 30_000;
 
+    /** The controller drops a bulk load whose workers are all silent for this long. */
+    public static final int LOAD_TTL_MS = 60_000;
+
     private Limits() {}
 }

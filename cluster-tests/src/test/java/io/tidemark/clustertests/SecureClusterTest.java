@@ -98,6 +98,7 @@ class SecureClusterTest {
             POST   | /v1/admin/indexing               | root
             POST   | /v1/admin/flush                  | root
             POST   | /v1/admin/backups                | root
+            POST   | /v1/admin/loads                  | root
             POST   | /v1/admin/drain                  | root
             POST   | /v1/admin/replicas               | root
             POST   | /v1/admin/log-shards             | root

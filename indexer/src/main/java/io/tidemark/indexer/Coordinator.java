@@ -342,6 +342,10 @@ final class Coordinator {
     }
 
     private void startFlush(LogBuffer source, LogBuffer.Slice slice) {
+        if (view.getLatestCut().getTs() < slice.throughTs()) {
+            // The manifest could lack a bulk load whose rows the slice changes.
+            return;
+        }
         PartitionManifest manifest = view.getManifest(slice.partition());
         if (manifest.getFlushedTs() < slice.afterTs()) {
             // The view lacks the previous flush. If it is ahead instead, the controller rejects this one.

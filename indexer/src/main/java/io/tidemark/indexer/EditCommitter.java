@@ -105,7 +105,7 @@ final class EditCommitter {
             Task task = tasks.get(i);
             if (result != null && result.getEditApplied(i)) {
                 task.handleCommit();
-            } else if (result == null || !hasLostInput(task)) {
+            } else if (result == null || !(hasLostInput(task) || spansLoadedSegment(task))) {
                 failedCount++;
             }
             finishListener.accept(task);
@@ -128,6 +128,16 @@ final class EditCommitter {
                 .map(SegmentInfo::getName)
                 .toList()
                 .containsAll(task.getInputNames());
+    }
+
+    /** A bulk load can attach a segment between a flush's records and the segments that it merges. */
+    private boolean spansLoadedSegment(Task task) {
+        return controller.getView().getManifest(task.getPartition()).getSegmentsList().stream()
+                .filter(segment -> segment.getLoadTs() != 0
+                        && !task.getEdit().getRemovedSegmentsList().contains(segment.getName()))
+                .anyMatch(loaded -> task.getEdit().getAddedSegmentsList().stream()
+                        .anyMatch(added -> added.getAfterTs() < loaded.getAfterTs()
+                                && loaded.getAfterTs() < added.getThroughTs()));
     }
 
     /** The consumer receives null if the outcome is unknown. */

@@ -59,7 +59,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Mixes writes, merges, erasures and backups with faults of the store and crashes of the indexer. It runs the real controller
+ * Mixes writes, merges, erasures, backups and bulk loads with faults of the store and crashes of the indexer. It runs the real controller
  * state, repairs and garbage collection, and checks:
  *
  * <ol>
@@ -87,6 +87,7 @@ class StoreFaultSimulationTest {
     private final List<ManifestEdit> delayedEdits = new ArrayList<>();
 
     private final Map<Long, List<Collection>> collectionsByPurgeTs = new TreeMap<>();
+    private final List<SimulatedLoad> loads = new ArrayList<>();
     private Random random;
     private NodeConfig config;
     private SimulatedController controller;
@@ -112,9 +113,45 @@ class StoreFaultSimulationTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listSeeds")
     void onlyLogRecordsChangeCollections(long seed) throws IOException {
+        runHistory(seed, this::runStep);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void bulkLoadedRowsAreNeverDropped(long seed) throws IOException {
+        runHistory(seed, () -> {
+            if (random.nextInt(5) == 0) {
+                advanceLoads();
+            } else {
+                runStep();
+            }
+        });
+        assertThat(controller.listManifests()).anyMatch(manifest -> manifest.getLoadTs() != 0);
+    }
+
+    private void advanceLoads() throws IOException {
+        loads.removeIf(load -> !load.isRunning());
+        if (loads.isEmpty() || random.nextInt(8) == 0) {
+            if (controller.listCollections("").size() > COLLECTION_COUNT) {
+                submitCommand(Command.newBuilder()
+                        .setDropCollection(DropCollection.newBuilder()
+                                .setCollectionId(selectElement(controller.listCollections(""))
+                                        .getId())));
+            }
+            loads.add(new SimulatedLoad(controller, store, directory.resolve("loads"), random, ID_COUNT));
+        }
+        SimulatedLoad load = selectElement(loads);
+        for (int taskCount = random.nextInt(5); taskCount > 0 && load.isRunning(); taskCount--) {
+            load.finishTask(model);
+            // The log cannot complete a copy of the store that lacks a load's objects.
+            lastFaultTs = log.getLatestTs();
+        }
+    }
+
+    private void runHistory(long seed, IORunnable stepRunner) throws IOException {
         startCluster(seed);
         for (int step = 0; step < STEP_COUNT; step++) {
-            runStep();
+            stepRunner.run();
             indexer.deleteStaleFiles();
             if (!listDamagedSegments().isEmpty() || !listCurrentKeys().stream().allMatch(store::isIntact)) {
                 lastFaultTs = log.getLatestTs();
@@ -181,6 +218,9 @@ class StoreFaultSimulationTest {
 
     private void writeRecord() {
         Collection collection = selectElement(controller.listCollections(""));
+        if (collection.getIsLoading()) {
+            return;
+        }
         WriteRecord.Builder record = WriteRecord.newBuilder().setCollectionId(collection.getId());
         for (int document :
                 random.ints(1 + random.nextInt(8), 0, ID_COUNT).distinct().toArray()) {
@@ -416,12 +456,13 @@ class StoreFaultSimulationTest {
             assertThat(isReadable(segment.info()))
                     .as("whether %s has a copy", segment)
                     .isFalse();
-            assertThat(isInLog(partition, 0))
+            assertThat(isInLog(partition, 0) && areLaterLoadsReadable(partition, 0))
                     .as("whether the log has all of %s", segment)
                     .isFalse();
             assertThat(Lists.transform(checkpoints, checkpoint -> checkpoint.getManifests(partition)))
                     .as("the bases for %s", segment)
                     .noneMatch(base -> isInLog(partition, base.getFlushedTs())
+                            && areLaterLoadsReadable(partition, base.getLoadTs())
                             && base.getSegmentsList().stream().allMatch(this::isReadable));
         }
     }
@@ -441,6 +482,15 @@ class StoreFaultSimulationTest {
     private boolean isReadable(SegmentInfo segment) {
         return Stream.of(segment.getName() + ".rows", segment.getName() + ".text")
                 .allMatch(key -> store.isIntact(key) || Files.exists(backupDirectory.resolve(key)));
+    }
+
+    /** Returns true if each live collection that was loaded after {@code afterTs} still has the segment of its load. */
+    private boolean areLaterLoadsReadable(int partition, long afterTs) {
+        return controller.listCollections("").stream()
+                .filter(collection -> collection.getLoadedTs() > afterTs
+                        && Partitioning.hasPartition(collection, partition, PARTITION_COUNT))
+                .allMatch(collection -> controller.getManifest(partition).getSegmentsList().stream()
+                        .anyMatch(segment -> segment.getLoadTs() == collection.getLoadedTs() && isReadable(segment)));
     }
 
     private boolean isInLog(int partition, long afterTs) {

@@ -2,6 +2,7 @@ package io.tidemark.indexer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.ClusterView;
@@ -24,6 +25,7 @@ import io.tidemark.testsupport.FakeLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,12 +41,20 @@ final class StoreModel {
     private final Path segmentDirectory;
     private final Map<SegmentInfo, List<Row>> rowsBySegment = new LinkedHashMap<>();
 
+    private final List<Mutation> loadedMutations = new ArrayList<>();
+    private final Map<Long, Long> loadedTsByCollection = new HashMap<>();
+
     private record Row(long collectionId, ByteString id, long commitTs) {}
 
     StoreModel(FakeLog log, ClusterView view, Path segmentDirectory) {
         this.log = log;
         this.view = view;
         this.segmentDirectory = segmentDirectory;
+    }
+
+    void recordLoad(Collection collection, List<Mutation> mutations) {
+        loadedTsByCollection.put(collection.getId(), collection.getLoadedTs());
+        loadedMutations.addAll(mutations);
     }
 
     /** Checks each distinct snapshot from the GC horizon through the manifest's {@code flushed_ts}. */
@@ -61,7 +71,13 @@ final class StoreModel {
         try (PartitionIndex index = new PartitionIndex(segmentDirectory, segmentDirectory.resolve("runs"), options)) {
             index.installManifest(manifest);
             for (Collection collection : view.listCollections("")) {
-                verifySnapshot(index, manifest.getPartition(), collection.getId(), oldestTs);
+                // A loaded collection has no record, and no snapshot, below its loaded_ts.
+                index.applyMutations(List.of(), collection.getLoadedTs());
+                verifySnapshot(
+                        index,
+                        manifest.getPartition(),
+                        collection.getId(),
+                        Math.max(oldestTs, collection.getLoadedTs()));
             }
             for (Change change : log.changes) {
                 long collectionId = change.record().getCollectionId();
@@ -96,7 +112,9 @@ final class StoreModel {
             if (storedKeys.contains(segment.getName() + ".text")) {
                 assertThat(rows)
                         .as("the rows of %s after the erasure at %d", segment.getName(), erasureTs)
-                        .allMatch(row -> row.commitTs() > erasureTs || liveRows.contains(row));
+                        .allMatch(row -> row.commitTs() > erasureTs
+                                || loadedTsByCollection.getOrDefault(row.collectionId(), 0L) > erasureTs
+                                || liveRows.contains(row));
             }
         });
     }
@@ -121,7 +139,7 @@ final class StoreModel {
     /** Returns the live documents and the deleted ids with a version, by id. */
     private List<StoredDocument> listDocuments(long collectionId, IntPredicate isPartitionSelected, long snapshotTs) {
         Map<String, StoredDocument> documents = new TreeMap<>();
-        for (Mutation mutation : log.listMutations(0, snapshotTs)) {
+        for (Mutation mutation : Iterables.concat(loadedMutations, log.listMutations(0, snapshotTs))) {
             Operation operation = mutation.operation();
             if (mutation.collectionId() == collectionId && isPartitionSelected.test(operation.getPartition())) {
                 StoredDocument absent = StoredDocument.newBuilder()

@@ -129,6 +129,10 @@ public class FakeController implements ControllerClient, ClusterView {
                         .build());
     }
 
+    public void putCollection(Collection collection) {
+        collections.put(collection.getName(), collection);
+    }
+
     public synchronized void setVectorDimensionCount(String name, int dimensionCount) {
         collections.computeIfPresent(
                 name,

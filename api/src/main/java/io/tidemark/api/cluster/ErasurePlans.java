@@ -25,7 +25,11 @@ public final class ErasurePlans {
                 .sorted(Comparator.comparingLong(SegmentInfo::getThroughTs))
                 .toList();
         // The manifest does not show whether the operations of a segment end rows of an older one.
-        if (ordinary.size() > 1) {
+        // A later load has no row to erase, but stays an input: the merge discards the tombstones of its rows.
+        if (ordinary.stream()
+                        .filter(segment -> segment.getLoadTs() <= target.getErasureTs())
+                        .count()
+                > 1) {
             return ordinary;
         }
         return candidates.stream()

@@ -124,7 +124,7 @@ public final class WriteService {
         if (afterTs < collection.getPublishedTs()) {
             throw new TidemarkException(
                     ErrorCode.SNAPSHOT_EXPIRED,
-                    "Collection '" + collection.getName() + "' was replaced or recovered at "
+                    "Collection '" + collection.getName() + "' was loaded, replaced or recovered at "
                             + collection.getPublishedTs()
                             + ", which follows after_ts " + afterTs
                             + "; discard the earlier documents, scan the collection, and follow the changes after that snapshot");
@@ -160,6 +160,11 @@ public final class WriteService {
     }
 
     private void bindIfWritable(WriteRequest request, Collection collection) {
+        if (collection.getIsLoading()) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Collection '" + collection.getName() + "' is being bulk-loaded; write to it afterwards");
+        }
         request.bindCollection(collection);
         if (!request.operations().isEmpty()) {
             LostSegmentGate.checkCollection(collection, view);

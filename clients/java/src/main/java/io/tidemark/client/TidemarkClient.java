@@ -286,6 +286,11 @@ public final class TidemarkClient implements AutoCloseable {
         executeRepeatable("POST", "/v1/admin/backups", Map.of("snapshot_ts", snapshotTs), JsonNode.class);
     }
 
+    /** Sends a request of the workers of {@code tidemark bulk-load}. Its format is not a stable interface. */
+    public JsonNode updateLoad(JsonNode request) {
+        return executeRepeatable("POST", "/v1/admin/loads", request, JsonNode.class);
+    }
+
     /** Pauses or resumes flushes and merges. */
     public void setIndexingPaused(boolean paused) {
         executeRepeatable("POST", "/v1/admin/indexing", Map.of("paused", paused), JsonNode.class);

@@ -134,6 +134,7 @@ class OpenApiTest {
         String reader = status.at("/partitions/0/keyword_readers/0").asString();
         callOperation("request_flush", "", "");
         callOperation("report_backup", "", "{'snapshot_ts': " + commitTs + "}");
+        callOperation("update_load", "", "{'start': {'collection': 'loaded'}}");
         callOperation("set_indexing", "", "{'paused': false}");
         callOperation("drain_node", "", "{'node': '" + reader + "', 'draining': false}");
         callOperation("list_losses", "", "");

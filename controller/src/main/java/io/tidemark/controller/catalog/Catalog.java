@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>created with a lease: hidden; without one: visible
+ *   <li>created for a bulk load: hidden and loading, until {@link #finishLoading}
  *   <li>hidden or visible to visible under another name: {@link #publishCollection}
  *   <li>hidden or visible to dropped: {@link #dropCollection}
  *   <li>hidden to dropped: its lease ends
@@ -105,6 +106,7 @@ public final class Catalog {
                 .setPartitionCount(partitionCount)
                 .setCreatedTs(ts)
                 .setOrigin(command.getOrigin())
+                .setIsLoading(command.getLoadInputCount() > 0)
                 .setPredecessorDroppedTs(dropTsByName.getOrDefault(command.getName(), 0L))
                 .setAnalyzerValue(command.getAnalyzerValue())
                 .addAllTextFields(command.getTextFieldsList())
@@ -125,6 +127,11 @@ public final class Catalog {
         return collectionsByName.get(name);
     }
 
+    @Nullable
+    Collection findCollection(long collectionId) {
+        return collectionsById.get(collectionId);
+    }
+
     public Collection dropCollection(DropCollection command, long ts, ViewUpdate.Builder changes) {
         if (command.hasCommitDeadlineTs()) {
             checkDeadline("drop", command.getCommitDeadlineTs(), ts);
@@ -142,6 +149,11 @@ public final class Catalog {
                     ErrorCode.INVALID_REQUEST,
                     "'source' must name another collection than '" + command.getName() + "'");
         }
+        if (source.getIsLoading()) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "The bulk load of '" + source.getName() + "' has not finished; it publishes the collection itself");
+        }
         Collection predecessor = collectionsByName.get(command.getName());
         if (predecessor != null) {
             if (!command.getDropsPredecessor()) {
@@ -153,11 +165,17 @@ public final class Catalog {
             removeCollection(predecessor, ts, changes);
         }
         releaseName(source, ts);
-        Collection published = source.toBuilder()
-                .setName(command.getName())
-                .setSourceName(source.getName())
-                .setPublishedTs(ts)
-                .build();
+        return recordPublication(
+                source.toBuilder().setName(command.getName()).setSourceName(source.getName()), ts, changes);
+    }
+
+    /** Publishes {@code loading} under its own name, which ends the snapshots and feed positions that lack its rows. */
+    void finishLoading(Collection loading, long ts, ViewUpdate.Builder changes) {
+        var _ = recordPublication(loading.toBuilder().clearIsLoading().setLoadedTs(ts), ts, changes);
+    }
+
+    private Collection recordPublication(Collection.Builder source, long ts, ViewUpdate.Builder changes) {
+        Collection published = source.setPublishedTs(ts).build();
         addCollection(published);
         CollectionPublication publication = CollectionPublication.newBuilder()
                 .setCollectionId(source.getId())

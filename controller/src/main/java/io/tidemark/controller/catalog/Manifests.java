@@ -12,11 +12,13 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The current manifest of each partition. Segments are listed by range, with history segments last. */
 public final class Manifests {
-    private static final Comparator<SegmentInfo> SEGMENT_ORDER =
-            Comparator.comparing(Manifests::isHistory).thenComparingLong(SegmentInfo::getAfterTs);
+    private static final Comparator<SegmentInfo> SEGMENT_ORDER = Comparator.comparing(Manifests::isHistory)
+            .thenComparingLong(SegmentInfo::getAfterTs)
+            .thenComparingLong(SegmentInfo::getThroughTs);
 
     private final ObjectLedger ledger;
     private final List<PartitionManifest> manifests;
@@ -69,6 +71,34 @@ public final class Manifests {
         newSegments.forEach(this::trackExpiry);
         replaceManifest(DamageRecords.applyHorizons(edited, edit, ts), ts, changes);
         return true;
+    }
+
+    /**
+     * Adds a segment of a collection that has no key in the partition yet, so any position among the segments is right. It
+     * goes first if it is larger than all others together, which spares it their merges, and otherwise last.
+     *
+     * @param segment null if the load has no key in the partition
+     */
+    void attachSegment(int partition, @Nullable SegmentInfo segment, long ts, ViewUpdate.Builder changes) {
+        PartitionManifest manifest = manifests.get(partition);
+        PartitionManifest.Builder attached = manifest.toBuilder().setLoadTs(ts);
+        if (segment != null) {
+            List<SegmentInfo> ordinary = manifest.getSegmentsList().stream()
+                    .filter(other -> !isHistory(other))
+                    .toList();
+            boolean isLargest = segment.getKeyCount()
+                    > ordinary.stream().mapToLong(SegmentInfo::getKeyCount).sum();
+            int index = isLargest ? 0 : ordinary.size();
+            long boundTs = index < ordinary.size() ? ordinary.get(index).getAfterTs() : manifest.getFlushedTs();
+            attached.addSegments(
+                    index,
+                    segment.toBuilder()
+                            .setAfterTs(boundTs)
+                            .setThroughTs(boundTs)
+                            .setGcHorizonTs(ts)
+                            .setLoadTs(ts));
+        }
+        replaceManifest(attached.build(), ts, changes);
     }
 
     /** Applies {@code update}, which adds no segment, to every manifest. */
@@ -134,10 +164,10 @@ public final class Manifests {
     }
 
     private void replaceManifest(PartitionManifest edited, long ts, ViewUpdate.Builder changes) {
-        List<SegmentInfo> previousSegments =
-                manifests.get(edited.getPartition()).getSegmentsList();
+        PartitionManifest previous = manifests.get(edited.getPartition());
+        List<SegmentInfo> previousSegments = previous.getSegmentsList();
         PartitionManifest manifest = DamageRecords.removeObsoleteRecords(
-                previousSegments.equals(edited.getSegmentsList())
+                previousSegments.equals(edited.getSegmentsList()) && previous.getLoadTs() == edited.getLoadTs()
                         ? edited
                         : edited.toBuilder().setVersion(++version).build());
         previousSegments.stream()

@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.Cut;
@@ -14,6 +15,7 @@ import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.api.proto.Topology;
+import io.tidemark.controller.catalog.BulkLoads;
 import io.tidemark.controller.catalog.Catalog;
 import io.tidemark.controller.catalog.DamageRecords;
 import io.tidemark.controller.catalog.Manifests;
@@ -57,6 +59,7 @@ public final class ControllerState {
     private final CutLog cutLog;
     private final ObjectLedger ledger;
     private final Manifests manifests;
+    private final BulkLoads loads;
     private final HistoryRetention retention;
     private final LogRetention logRetention;
     private final Erasures erasures;
@@ -79,10 +82,11 @@ public final class ControllerState {
         ViewUpdate view = snapshot.getView();
         genesis = view.getGenesis();
         erasures = new Erasures(snapshot);
-        catalog = new Catalog(snapshot, erasures::recordDrop);
+        catalog = new Catalog(snapshot, this::recordDrop);
         cutLog = new CutLog(snapshot);
         ledger = new ObjectLedger(snapshot);
         manifests = new Manifests(snapshot, ledger);
+        loads = new BulkLoads(snapshot, catalog, manifests, ledger);
         retention = new HistoryRetention(snapshot);
         logRetention = new LogRetention(snapshot, manifests, cutLog, retention);
         outcomes = new CommandOutcomes(snapshot);
@@ -175,6 +179,7 @@ public final class ControllerState {
         catalog.writeSnapshot(snapshot);
         cutLog.writeSnapshot(snapshot);
         ledger.writeSnapshot(snapshot);
+        loads.writeSnapshot(snapshot);
         retention.writeSnapshot(snapshot);
         logRetention.writeSnapshot(snapshot);
         erasures.writeSnapshot(snapshot);
@@ -315,12 +320,18 @@ public final class ControllerState {
         ledger.checkObjectStoreId(command.getObjectStoreId());
         CommandResult.Builder result = CommandResult.newBuilder().setTs(ts);
         switch (command.getKindCase()) {
-            case CREATE_COLLECTION ->
+            case CREATE_COLLECTION -> {
                 result.setCollection(catalog.createCollection(command.getCreateCollection(), ts, changes));
+                loads.startLoad(
+                        result.getCollection(), command.getCreateCollection().getLoadInputCount(), ts);
+            }
             case DROP_COLLECTION ->
                 result.setCollection(catalog.dropCollection(command.getDropCollection(), ts, changes));
-            case PUBLISH_COLLECTION ->
+            case PUBLISH_COLLECTION -> {
                 result.setCollection(catalog.publishCollection(command.getPublishCollection(), ts, changes));
+                loads.removeLoad(result.getCollection().getId());
+            }
+            case UPDATE_LOAD -> result.setLoadStatus(loads.updateLoad(command.getUpdateLoad(), ts, changes));
             case RENEW_COLLECTION -> result.setCollection(catalog.renewCollection(command.getRenewCollection(), ts));
             case START_PURGE -> {
                 String name = command.getStartPurge();
@@ -357,6 +368,11 @@ public final class ControllerState {
                 throw new TidemarkException(ErrorCode.INVALID_REQUEST, "The command's kind is missing or unknown");
         }
         return result.build();
+    }
+
+    private void recordDrop(Collection collection, long ts) {
+        erasures.recordDrop(collection, ts);
+        loads.removeLoad(collection.getId());
     }
 
     private void recordBackup(long snapshotTs, long ts) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -49,6 +50,7 @@ public final class PartitionIndex implements AutoCloseable {
     private volatile long deferredOperationCount;
 
     private volatile SnapshotCheck snapshotCheck = (_, _) -> {};
+    private volatile LongUnaryOperator appliedTsLimit = _ -> Long.MAX_VALUE;
     private volatile long maxHeadHeapBytes = HeadSource.MAX_HEAP_BYTES;
 
     /**
@@ -279,7 +281,14 @@ public final class PartitionIndex implements AutoCloseable {
 
     /** Returns the newest snapshot of one collection. */
     public long getAppliedTs(long collectionId) {
-        return state.getAppliedTs(collectionId);
+        // In this order: the limit covers every timestamp that was applied before it is read.
+        long appliedTs = state.getAppliedTs(collectionId);
+        return Math.min(appliedTs, appliedTsLimit.applyAsLong(collectionId));
+    }
+
+    /** @param limit maps a collection id to the newest snapshot that the installed manifest can serve */
+    public void setAppliedTsLimit(LongUnaryOperator limit) {
+        appliedTsLimit = limit;
     }
 
     /** Returns the newest snapshot that every collection has. */

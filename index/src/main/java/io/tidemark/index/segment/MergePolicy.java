@@ -9,6 +9,7 @@ import io.tidemark.api.proto.SegmentInfo;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -97,7 +98,8 @@ public final class MergePolicy {
                 : ErasurePlans.selectMergeInputs(manifest, target);
         return inputs.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new Merge(inputs, inputs.getFirst().getExpiresTs() == 0));
+                : Optional.of(new Merge(
+                        inputs, listOrdinarySegments(manifest.getSegmentsList()).indexOf(inputs.getFirst()) == 0));
     }
 
     /** Returns the inputs of the next merge among a delta's adjacent {@code runs}, or an empty list. */
@@ -138,11 +140,21 @@ public final class MergePolicy {
         for (int index = 0; index < ordinary.size() - 1; index++) {
             long size = getSize(ordinary.get(index));
             newerSize -= size;
-            if (size <= (index == 0 ? oldestRatio * newerSize : Math.max(smallSize, ratio * newerSize))) {
+            if (size
+                    <= (index == 0
+                            ? oldestRatio * computeStaggerFactor(ordinary.getFirst()) * newerSize
+                            : Math.max(smallSize, ratio * newerSize))) {
                 return Optional.of(new Merge(ordinary.subList(index, ordinary.size()), index == 0));
             }
         }
         return Optional.empty();
+    }
+
+    /** Returns 1 to 2 for a bulk load's segments. They have one size, and would all be due for their first merge at once. */
+    private static double computeStaggerFactor(SegmentInfo segment) {
+        return segment.getLoadTs() == 0
+                ? 1
+                : new SplittableRandom(segment.getName().hashCode()).nextDouble(1, 2);
     }
 
     /** Frees the rows of dropped collections without waiting for writes. History segments expire instead. */

@@ -246,9 +246,9 @@ public final class SegmentWriter {
         VersionMerger.VersionConsumer distributor = (input, row, commitTs, endTs) ->
                 (endTs == RowTable.NOT_ENDED ? liveRows : endedRows).appendRow(input, row, commitTs, endTs);
         while (merger.advanceKey()) {
-            merger.visitVersions(job.afterTs(), distributor);
-            merger.visitOperations(job.afterTs(), job.operationsPerKey(), liveRows::appendOperation);
-            merger.visitClientVersions(job.afterTs(), liveRows::appendClientVersion);
+            merger.visitVersions(job.getOmittedThroughTs(), distributor);
+            merger.visitOperations(job.getOmittedThroughTs(), job.operationsPerKey(), liveRows::appendOperation);
+            merger.visitClientVersions(job.getOmittedThroughTs(), liveRows::appendClientVersion);
             liveRows.finishKey(merger.getKey());
             endedRows.finishKey(merger.getKey());
         }
@@ -269,7 +269,7 @@ public final class SegmentWriter {
             RowTable rows = job.inputs().get(input).getRowTable();
             for (int row = step / 2; row < rows.getRowCount(); row += step) {
                 long endTs = job.findEndTs(input, row);
-                if (rows.getCommitTs(row) > job.afterTs()
+                if (rows.getCommitTs(row) > job.getOmittedThroughTs()
                         && endTs > job.retention().gcHorizonTs()) {
                     retainedCount += step;
                     endedCount += endTs == RowTable.NOT_ENDED ? 0 : step;
@@ -328,6 +328,11 @@ public final class SegmentWriter {
 
         VersionMerger createMerger() {
             return new VersionMerger(inputs, throughTs, isRun(), retention);
+        }
+
+        /** A run omits what the manifest has. A segment omits nothing, because a bulk-loaded row can precede its range. */
+        long getOmittedThroughTs() {
+            return isRun() ? afterTs : 0;
         }
 
         boolean isRun() {

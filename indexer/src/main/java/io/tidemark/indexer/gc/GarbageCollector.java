@@ -4,12 +4,14 @@ import static io.tidemark.integrity.ControllerCalls.awaitResult;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.ConfirmDeletion;
 import io.tidemark.api.proto.Garbage;
@@ -77,6 +79,9 @@ public final class GarbageCollector {
     /** Whether an inventory of the current pass precedes its deletions. */
     private boolean hasPassInventory;
 
+    /** The collections that were being bulk-loaded at the latest pass. */
+    private Set<Long> loadingIds = Set.of();
+
     private record ScanRequest(Predicate<String> isTaskFinished, CompletableFuture<Void> completion) {}
 
     public GarbageCollector(
@@ -140,6 +145,9 @@ public final class GarbageCollector {
     public void collectGarbage() {
         hasPassInventory = false;
         boolean isResponsible = hasFirstPartition() || hasTakenOver;
+        if (isResponsible && detectEndedLoad()) {
+            nextOrphanScanNanos = System.nanoTime();
+        }
         boolean isScanDue =
                 !requestedScans.isEmpty() || (isResponsible && System.nanoTime() - nextOrphanScanNanos >= 0);
         if (isScanDue) {
@@ -154,6 +162,16 @@ public final class GarbageCollector {
             requestedScans.forEach(scan -> scan.completion().complete(null));
             requestedScans.clear();
         }
+    }
+
+    /** A bulk load that has ended leaves its shuffle as orphans, which are as large as the collection. */
+    private boolean detectEndedLoad() {
+        Set<Long> previousIds = loadingIds;
+        loadingIds = Streams.stream(controller.getView().listCollections(""))
+                .filter(Collection::getIsLoading)
+                .map(Collection::getId)
+                .collect(Collectors.toSet());
+        return !loadingIds.containsAll(previousIds);
     }
 
     /** Writes a checkpoint if one is due. After {@link #start}, only the collector's own thread may call it. */

@@ -45,12 +45,14 @@ final class LogReplay {
     /**
      * Writes and uploads the replacement of all current segments that the base does not share.
      *
+     * @param loadedSegments those that bulk loads have attached after the base
      * @param logTruncatedTs the partition must have no record between the base's {@code flushed_ts} and this timestamp
      */
-    Replacement writeReplacement(long logTruncatedTs) throws IOException {
+    Replacement writeReplacement(List<SegmentInfo> loadedSegments, long logTruncatedTs) throws IOException {
         List<SegmentInfo> history = new ArrayList<>();
         // The newest inputs are the smallest, and the most likely to be missing.
-        for (SegmentInfo input : listUnsharedSegments(base, current).reversed()) {
+        for (SegmentInfo input :
+                Iterables.concat(listUnsharedSegments(base, current).reversed(), loadedSegments)) {
             if (!hasOnlyDroppedCollections(input)) {
                 (input.getExpiresTs() == 0 ? parts : history)
                         .addAll(0, workspace.loadSegment(input, SegmentCache.COMPONENTS));

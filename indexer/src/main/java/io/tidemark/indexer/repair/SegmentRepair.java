@@ -4,9 +4,11 @@ import com.google.common.base.Throwables;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.ManifestOrder;
+import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.CompactedLogException;
 import io.tidemark.api.proto.Checkpoint;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
@@ -18,10 +20,13 @@ import io.tidemark.integrity.ControllerCalls;
 import io.tidemark.integrity.DamagedObjectException;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -118,7 +123,7 @@ final class SegmentRepair {
         return PartitionManifest.newBuilder()
                 .setFlushedTs(flushedTs)
                 .addAllSegments(segments.stream()
-                        .filter(segment -> segment.getThroughTs() <= flushedTs)
+                        .filter(segment -> segment.getThroughTs() <= flushedTs && !segment.equals(target.info()))
                         .toList())
                 .build();
     }
@@ -163,8 +168,24 @@ final class SegmentRepair {
 
     /** Returns null if an object or a record is known to be gone. Any other failure fails the attempt. */
     private @Nullable Replacement tryReplay(String source, PartitionManifest base) throws IOException {
+        List<SegmentInfo> loadedSegments = new ArrayList<>();
+        for (Collection collection : listMissingLoads(base)) {
+            Optional<SegmentInfo> loaded = streamSegments(manifest, collection)
+                    .filter(segment -> segment.getLoadTs() != 0 && !segment.equals(target.info()))
+                    .findAny();
+            if (loaded.isEmpty()) {
+                LOG.info(
+                        "Cannot repair segment {} from {}, which lacks the bulk load of collection {}",
+                        target.info().getName(),
+                        source,
+                        collection.getName());
+                return null;
+            }
+            loadedSegments.add(loaded.get());
+        }
         try {
-            return logSource(source, new LogReplay(workspace, base, manifest).writeReplacement(logTruncatedTs));
+            return logSource(
+                    source, new LogReplay(workspace, base, manifest).writeReplacement(loadedSegments, logTruncatedTs));
         } catch (IOException e) {
             // A read of the log wraps the failures of its consumer.
             Throwable cause = Throwables.getRootCause(e);
@@ -174,6 +195,23 @@ final class SegmentRepair {
             LOG.info("Cannot repair segment {} from {}: {}", target.info().getName(), source, cause.getMessage());
             return null;
         }
+    }
+
+    /** Returns the live collections of which the manifest may have bulk-loaded rows that {@code base} lacks, as the log does. */
+    private List<Collection> listMissingLoads(PartitionManifest base) {
+        return manifest.getSegmentsList().stream()
+                .flatMapToLong(SegmentCollections::streamIds)
+                .distinct()
+                .mapToObj(view::findCollectionById)
+                .filter(collection -> collection != null
+                        && collection.getLoadedTs() > Math.max(base.getLoadTs(), base.getFlushedTs())
+                        && streamSegments(base, collection).findAny().isEmpty())
+                .toList();
+    }
+
+    private static Stream<SegmentInfo> streamSegments(PartitionManifest manifest, Collection collection) {
+        return manifest.getSegmentsList().stream()
+                .filter(segment -> SegmentCollections.containsId(segment, collection.getId()));
     }
 
     private Replacement logSource(String source, Replacement replacement) {

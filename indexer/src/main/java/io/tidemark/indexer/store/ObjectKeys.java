@@ -14,15 +14,24 @@ public final class ObjectKeys {
     private static final Pattern KEY =
             Pattern.compile(PREFIX + "([0-9]{1,18})-p[0-9]+-([0-9]{1,18})(-[0-9]+)?(-history)?\\.[^.]+");
 
+    private static final String SHUFFLE_SUFFIX = ".shuffle";
+    private static final Pattern SHUFFLE_KEY =
+            Pattern.compile(PREFIX + "([0-9]{1,18})-i[0-9]+-[0-9]+-[0-9]+\\" + SHUFFLE_SUFFIX);
+
     private ObjectKeys() {}
+
+    /** Returns the key of an object in which a bulk load passes rows between its workers. */
+    public static String createShuffleKey(long attemptId, int inputIndex, long workerId, int sequence) {
+        return PREFIX + attemptId + "-i" + inputIndex + "-" + workerId + "-" + sequence + SHUFFLE_SUFFIX;
+    }
 
     public static String createSegmentName(long attemptId, int partition, long sequence) {
         return PREFIX + attemptId + "-p" + partition + "-" + sequence;
     }
 
-    /** Returns empty for a key that no indexer wrote. */
+    /** Returns empty for a key that no indexer or bulk load wrote. */
     public static OptionalLong parseAttemptId(String key) {
-        Matcher matcher = KEY.matcher(key);
+        Matcher matcher = (key.endsWith(SHUFFLE_SUFFIX) ? SHUFFLE_KEY : KEY).matcher(key);
         return matcher.matches() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
     }
 

@@ -51,6 +51,7 @@ final class Replica {
     private final Path segmentDirectory;
     private final PartitionIndex index;
     private final DeltaCheckpoint checkpoint;
+    private final LoadFence loadFence;
     private final long catchUpTs;
     private final long lossTs;
     /** Holds the runs of the previous process, until they are restored. */
@@ -100,6 +101,8 @@ final class Replica {
                 (flushedTs, runs) -> writeCheckpoint(runDirectory, flushedTs, runs));
         this.catchUpTs = view.getLatestCut().getTs();
         this.logThroughTs = catchUpTs;
+        this.loadFence = new LoadFence(partition, view);
+        index.setAppliedTsLimit(loadFence::getAppliedTsLimit);
         index.setSnapshotCheck(this::checkSnapshot);
     }
 
@@ -158,6 +161,10 @@ final class Replica {
         return partition;
     }
 
+    LoadFence getLoadFence() {
+        return loadFence;
+    }
+
     PartitionIndex getIndex() {
         return index;
     }
@@ -184,13 +191,14 @@ final class Replica {
     /** A replica behind the truncated log waits for a manifest, which moves it forward. */
     boolean canSubscribe() {
         return isLoaded()
+                && !loadFence.isLogBlocked()
                 && index.getAppliedTs() >= view.getLogTruncatedTs()
                 && System.nanoTime() - nextSubscribeNanos >= 0;
     }
 
     /** Returns false if the mutations were not applied; the subscription must then deliver no later ones. */
     boolean applyMutations(List<Mutation> mutations, long throughTs, Set<Long> deferredCollectionIds) {
-        if (isRetired) {
+        if (isRetired || !loadFence.admitMutations(mutations)) {
             return false;
         }
         try {
@@ -244,7 +252,7 @@ final class Replica {
                         || manifest.getFlushedTs() > index.getAppliedTs()
                         || index.getFlushedTs() < view.getErasurePlan().getFlushTs());
         if ((manifest.getVersion() == installedVersion && !advancesIndex)
-                || (isLoaded() && index.deferManifest(manifest.getFlushedTs()))) {
+                || (isLoaded() && !loadFence.isLoadPending() && index.deferManifest(manifest.getFlushedTs()))) {
             installation.recordEnd();
             return;
         }
@@ -376,6 +384,7 @@ final class Replica {
                         .clearSegments()
                         .addAllSegments(segments)
                         .build());
+                loadFence.recordInstallation(manifest);
                 installedVersion = manifest.getVersion();
                 return;
             } catch (CorruptSegmentException e) {

@@ -83,6 +83,7 @@ public final class ReplicaSet {
                         .setPartition(replica.getPartition())
                         .build());
             }
+            lags.addAll(replica.getLoadFence().listLags());
             for (CollectionBacklog backlog : replica.getIndex().getBacklogs()) {
                 lags.add(CollectionLag.newBuilder()
                         .setPartition(replica.getPartition())
@@ -116,6 +117,11 @@ public final class ReplicaSet {
         // The controller must not release a replica, which may have the last copy, for an incomplete one.
         report.addAllProgress(
                 groupPartitions(replica -> !isLaneWarmingUp && replica.isComplete(), Replica::getLogAppliedTs));
+        replicas.values().stream()
+                .filter(Replica::isServing)
+                .mapToLong(replica -> replica.getLoadFence().getInstalledThroughTs())
+                .min()
+                .ifPresent(report::addInstalledLoadTimestamps);
         for (Replica replica : replicas.values()) {
             if (replica.isServing()) {
                 report.addBacklog(PartitionBacklog.newBuilder()

@@ -22,6 +22,7 @@ public record AdminRoutes(ControllerClient controller, ReaderPool readers, Runna
                 new JsonRoute(Method.GET, "/v1/status", "status", this::getStatus),
                 new JsonRoute(Method.POST, "/v1/admin/indexing", "set_indexing", this::setIndexing)));
         routes.addAll(new BackupRoutes(controller).listRoutes());
+        routes.addAll(new LoadRoutes(controller).listRoutes());
         routes.addAll(new TopologyRoutes(controller).listRoutes());
         routes.addAll(new PurgeRoutes(controller).listRoutes());
         routes.addAll(new LossRoutes(controller).listRoutes());

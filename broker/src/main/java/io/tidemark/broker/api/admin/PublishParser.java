@@ -1,5 +1,6 @@
 package io.tidemark.broker.api.admin;
 
+import com.google.common.base.Utf8;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.broker.json.JsonInput;
 import java.time.Duration;
@@ -19,17 +20,22 @@ public final class PublishParser {
             for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
                 switch (name) {
                     case "ttl_ms" -> command.setTtlMs(readTtlMs(input));
-                    case "origin" -> command.setOrigin(input.isNull() ? "" : input.readString());
+                    case "origin" -> command.setOrigin(readOrigin(input));
                     default -> AdminParser.readSetting(input, name, command, clusterPartitionCount, "ttl_ms, origin, ");
                 }
             }
-            int originBytes = command.getOriginBytes().size();
-            if (originBytes > MAX_ORIGIN_BYTES) {
-                throw JsonInput.createFailure(
-                        "'origin' must have at most " + MAX_ORIGIN_BYTES + " bytes, but has " + originBytes);
-            }
             return command.build();
         });
+    }
+
+    static String readOrigin(JsonInput input) {
+        String origin = input.isNull() ? "" : input.readString();
+        int originBytes = Utf8.encodedLength(origin);
+        if (originBytes > MAX_ORIGIN_BYTES) {
+            throw JsonInput.createFailure(
+                    "'origin' must have at most " + MAX_ORIGIN_BYTES + " bytes, but has " + originBytes);
+        }
+        return origin;
     }
 
     /** Returns {@code ttl_ms}. */

@@ -1,0 +1,127 @@
+package io.tidemark.broker.api.admin;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.helidon.http.Method;
+import io.tidemark.api.CollectionNames;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Limits;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.CreateCollection;
+import io.tidemark.api.proto.LoadPhase;
+import io.tidemark.api.proto.LoadStatus;
+import io.tidemark.api.proto.UpdateLoad;
+import io.tidemark.broker.admission.RollbackGate;
+import io.tidemark.broker.catalog.CollectionService;
+import io.tidemark.broker.catalog.Futures;
+import io.tidemark.broker.http.Exchange;
+import io.tidemark.broker.http.JsonRoute;
+import io.tidemark.broker.json.JsonBody;
+import io.tidemark.broker.json.JsonInput;
+import io.tidemark.query.Deadline;
+import java.util.Base64;
+import java.util.List;
+import java.util.UUID;
+
+/** The handler that the workers of a bulk load call. They run this release, so its messages are Protocol Buffers in Base64. */
+record LoadRoutes(ControllerClient controller) {
+    private static final int MAX_INPUT_COUNT = 10_000;
+
+    List<JsonRoute> listRoutes() {
+        return List.of(new JsonRoute(Method.POST, "/v1/admin/loads", "update_load", this::handleRequest));
+    }
+
+    private JsonBody handleRequest(Exchange exchange) {
+        Command command = JsonInput.parseBody(exchange.readBody(), this::readCommand);
+        Deadline deadline = exchange.createDefaultDeadline();
+        RollbackGate.checkView(controller.getView());
+        LoadStatus.Builder status = command.hasCreateCollection()
+                ? startLoad(command.getCreateCollection(), deadline)
+                : updateLoad(command, deadline);
+        status.setObjectStoreLocation(controller.getView().getObjectStore().getLocation())
+                .setClusterPartitionCount(controller.getView().getPartitionCount());
+        return json -> json.writeStringProperty(
+                "status", Base64.getEncoder().encodeToString(status.build().toByteArray()));
+    }
+
+    private LoadStatus.Builder startLoad(CreateCollection command, Deadline deadline) {
+        CollectionService collections = new CollectionService(controller);
+        String name = CollectionNames.getBaseName(command.getName());
+        Futures.awaitController(controller.requestFreshCut(), deadline);
+        if (collections.findPublished(name, command.getName()) != null) {
+            throw new TidemarkException(
+                    ErrorCode.COLLECTION_EXISTS,
+                    "A load with this load_id has already published collection '" + name
+                            + "'; give a new load another id");
+        }
+        return LoadStatus.newBuilder().setCollection(collections.createCollection(command, deadline));
+    }
+
+    private LoadStatus.Builder updateLoad(Command command, Deadline deadline) {
+        LoadStatus.Builder status =
+                Futures.awaitController(controller.submitCommand(command), deadline).getLoadStatus().toBuilder();
+        if (status.getPhase() == LoadPhase.LOAD_PUBLISHING && status.getOwnedIndexesCount() > 0) {
+            long loadedTs = status.getCollection().getLoadedTs();
+            Futures.awaitController(controller.getStatus(), deadline).getNodesList().stream()
+                    .filter(ClusterStatus.Node::getIsAlive)
+                    .map(ClusterStatus.Node::getReport)
+                    .filter(report ->
+                            report.getInstalledLoadTimestampsList().stream().anyMatch(ts -> ts < loadedTs))
+                    .forEach(report -> status.addWaitingReaders(report.getNode().getName()));
+        }
+        return status;
+    }
+
+    private Command readCommand(JsonInput input) {
+        Command.Builder command = Command.newBuilder();
+        for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+            switch (name) {
+                case "start" -> command.setCreateCollection(readStart(input));
+                case "update" -> command.setUpdateLoad(readUpdate(input));
+                default -> throw input.refuseField("start or update");
+            }
+        }
+        if (command.getKindCase() == Command.KindCase.KIND_NOT_SET) {
+            throw JsonInput.createFailure("'start' or 'update' is required; use `tidemark bulk-load`");
+        }
+        return command.build();
+    }
+
+    private CreateCollection readStart(JsonInput input) {
+        input.requireObject();
+        CreateCollection.Builder command = AdminParser.createDefaultSettings("")
+                .setTtlMs(Limits.LOAD_TTL_MS)
+                .setLoadInputCount(1);
+        String loadId = UUID.randomUUID().toString();
+        for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+            switch (name) {
+                case "collection" -> command.setName(input.readString());
+                case "load_id" -> loadId = input.readString();
+                case "input_count" -> command.setLoadInputCount(input.readOptionalInteger(1, MAX_INPUT_COUNT, 1));
+                case "origin" -> command.setOrigin(PublishParser.readOrigin(input));
+                default ->
+                    AdminParser.readSetting(
+                            input,
+                            name,
+                            command,
+                            controller.getView().getPartitionCount(),
+                            "collection, load_id, input_count, origin, ");
+            }
+        }
+        long suffix = Hashing.sha256().hashUnencodedChars(loadId).asLong();
+        return command.setName(
+                        CollectionNames.createHiddenName(Exchange.checkCollectionName(command.getName()), suffix))
+                .build();
+    }
+
+    private static UpdateLoad readUpdate(JsonInput input) {
+        try {
+            return UpdateLoad.parseFrom(Base64.getDecoder().decode(input.readString()));
+        } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
+            throw input.refuseValue("is not an UpdateLoad message in Base64; use `tidemark bulk-load`");
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.tidemark.indexer;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.CollectionNames;
+import io.tidemark.api.Limits;
+import io.tidemark.api.cluster.Partitioning;
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.CreateCollection;
+import io.tidemark.api.proto.LoadPhase;
+import io.tidemark.api.proto.LoadStatus;
+import io.tidemark.api.proto.LoadTaskReport;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.api.proto.UpdateLoad;
+import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.Retention;
+import io.tidemark.index.segment.SegmentWriter;
+import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.indexer.store.ObjectKeys;
+import io.tidemark.indexer.store.SegmentCache;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+
+/** The only worker of one bulk load. Each step finishes one task. */
+final class SimulatedLoad {
+    private final SimulatedController controller;
+    private final SimulatedStore store;
+    private final Path directory;
+    private final List<Mutation> mutations = new ArrayList<>();
+    private final UpdateLoad heartbeat;
+    private LoadStatus status;
+
+    /** The rows have commit timestamps from all of the cluster's past, as those of a reindex do. */
+    SimulatedLoad(SimulatedController controller, SimulatedStore store, Path directory, Random random, int idCount) {
+        this.controller = controller;
+        this.store = store;
+        this.directory = directory;
+        Collection collection = controller
+                .submitCommand(Command.newBuilder()
+                        .setCreateCollection(CreateCollection.newBuilder()
+                                .setName(CollectionNames.createHiddenName(
+                                        "l" + controller.getLatestCut().getTs(), 0))
+                                .setPartitionCount(1 + random.nextInt(controller.getPartitionCount()))
+                                .setTtlMs(Limits.LOAD_TTL_MS)
+                                .setLoadInputCount(1))
+                        .build())
+                .join()
+                .getCollection();
+        for (int document :
+                random.ints(random.nextInt(2 * idCount), 0, idCount).distinct().toArray()) {
+            ByteString id = FakeCluster.getId(document);
+            Operation.Builder operation = Operation.newBuilder()
+                    .setId(id)
+                    .setPartition(Partitioning.getPartition(collection, id, controller.getPartitionCount()));
+            if (random.nextBoolean()) {
+                operation.setVersion(random.nextInt(60)).setIsDelete(random.nextInt(4) == 0);
+            }
+            if (!operation.getIsDelete()) {
+                operation.setText(ByteString.copyFromUtf8("loaded " + document));
+            }
+            mutations.add(new Mutation(
+                    1 + random.nextLong(collection.getCreatedTs()), collection.getId(), operation.build()));
+        }
+        mutations.sort(Comparator.comparingLong(Mutation::commitTs));
+        heartbeat = UpdateLoad.newBuilder()
+                .setCollectionId(collection.getId())
+                .setWorkerId(1)
+                .setMaxBuildCount(1)
+                .build();
+        status = submitUpdate(heartbeat);
+    }
+
+    boolean isRunning() {
+        return status.getPhase() != LoadPhase.LOAD_PUBLISHED
+                && !controller.isCollectionDropped(heartbeat.getCollectionId());
+    }
+
+    void finishTask(StoreModel model) throws IOException {
+        Collection collection = status.getCollection();
+        LoadTaskReport.Builder report = LoadTaskReport.newBuilder()
+                .setPhase(status.getPhase())
+                .setIndex(status.getOwnedIndexes(0))
+                .setIsFinished(true);
+        if (status.getPhase() == LoadPhase.LOAD_BUILDING) {
+            uploadSegments(Partitioning.listPartitions(collection, controller.getPartitionCount())[report.getIndex()])
+                    .forEach(report::setSegment);
+        }
+        status = submitUpdate(heartbeat.toBuilder().addReports(report).build());
+        if (collection.getIsLoading() && !status.getCollection().getIsLoading()) {
+            model.recordLoad(status.getCollection(), mutations);
+            for (PartitionManifest manifest : controller.listManifests()) {
+                model.verifySnapshots(manifest);
+            }
+        }
+    }
+
+    private List<SegmentInfo> uploadSegments(int partition) throws IOException {
+        List<SegmentInfo> segments = new SegmentWriter(directory, SegmentCache.COMPONENTS)
+                .flushMutations(
+                        ObjectKeys.createSegmentName(status.getAttemptId(), partition, 1),
+                        mutations.stream()
+                                .filter(mutation -> mutation.operation().getPartition() == partition)
+                                .toList(),
+                        0,
+                        status.getCollection().getCreatedTs(),
+                        Retention.KEEP_ALL,
+                        List.of(),
+                        new MergePolicy.Merge(List.of(), true));
+        store.putObjects(Maps.toMap(ObjectKeys.listKeys(segments), directory::resolve));
+        return segments;
+    }
+
+    private LoadStatus submitUpdate(UpdateLoad update) {
+        return controller
+                .submitCommand(Command.newBuilder().setUpdateLoad(update).build())
+                .join()
+                .getLoadStatus();
+    }
+}

@@ -19,6 +19,7 @@ import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.vector.VectorComponent;
 import io.tidemark.index.vector.VectorQuery;
 import io.tidemark.index.vector.VectorSearch;
+import io.tidemark.index.work.TaskRunner;
 import io.tidemark.index.work.WorkMeter;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.merge.RankDepth;
@@ -26,21 +27,21 @@ import io.tidemark.reader.rpc.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Answers a batch of calls on the calling thread. A call that fails does not affect the others. */
+/** Answers a batch of calls. A call that fails does not affect the others. */
 public final class CallExecutor {
     private static final Logger LOG = LoggerFactory.getLogger(CallExecutor.class);
 
     private final ReaderLane lane;
     private final IntFunction<@Nullable PartitionIndex> indexFinder;
     private final LongPredicate isCollectionDropped;
-    private final ObjLongConsumer<BatchScope> rowCountListener;
 
     private record VectorCall(Call call, VectorQuery query, List<Integer> fieldTypes) {
         /** Only a filter can cost more than repeating the other calls of the batch. */
@@ -49,19 +50,14 @@ public final class CallExecutor {
         }
     }
 
-    /** @param rowCountListener receives the rows that a vector search covered */
     public CallExecutor(
-            ReaderLane lane,
-            IntFunction<@Nullable PartitionIndex> indexFinder,
-            LongPredicate isCollectionDropped,
-            ObjLongConsumer<BatchScope> rowCountListener) {
-        this.rowCountListener = rowCountListener;
+            ReaderLane lane, IntFunction<@Nullable PartitionIndex> indexFinder, LongPredicate isCollectionDropped) {
         this.lane = lane;
         this.indexFinder = indexFinder;
         this.isCollectionDropped = isCollectionDropped;
     }
 
-    public void executeCalls(Iterable<Call> calls) {
+    public void executeCalls(List<Call> calls, TaskRunner threads) {
         try (SnapshotScope scope = new SnapshotScope(indexFinder, isCollectionDropped)) {
             List<VectorCall> vectorCalls = new ArrayList<>();
             for (Call call : calls) {
@@ -83,7 +79,7 @@ public final class CallExecutor {
                 }
             }
             if (!vectorCalls.isEmpty()) {
-                searchVectors(vectorCalls);
+                searchVectors(vectorCalls, threads);
             }
         }
     }
@@ -207,18 +203,38 @@ public final class CallExecutor {
                 vector.toBuilder().setHitCount(depth).build());
     }
 
-    private void searchVectors(List<VectorCall> calls) {
+    /** Makes the tasks on borrowed threads end with their read, too. */
+    private record MeteredThreads(TaskRunner threads, BooleanSupplier isAbandoned) implements TaskRunner {
+        @Override
+        public int getThreadCount() {
+            return threads.getThreadCount();
+        }
+
+        @Override
+        public void runTasks(int taskCount, IntConsumer task) {
+            threads.runTasks(
+                    taskCount,
+                    index -> WorkMeter.runRead(isAbandoned, () -> {
+                        task.accept(index);
+                        return index;
+                    }));
+        }
+    }
+
+    private static void searchVectors(List<VectorCall> calls, TaskRunner threads) {
+        BooleanSupplier isAbandoned = () -> calls.stream().anyMatch(VectorCall::isAbandonedWithFilter);
+        TaskRunner runner = threads.getThreadCount() == 1 ? threads : new MeteredThreads(threads, isAbandoned);
         List<Hits> results;
         try {
             results = WorkMeter.runRead(
-                    () -> calls.stream().anyMatch(VectorCall::isAbandonedWithFilter),
+                    isAbandoned,
                     () -> VectorSearch.searchBatch(
-                            calls.stream().map(VectorCall::query).toList()));
+                            calls.stream().map(VectorCall::query).toList(), runner));
         } catch (RuntimeException e) {
             if (calls.size() == 1) {
                 failCall(calls.getFirst().call(), e);
             } else {
-                calls.forEach(call -> searchVectors(List.of(call)));
+                calls.forEach(call -> searchVectors(List.of(call), threads));
             }
             return;
         }
@@ -233,18 +249,6 @@ public final class CallExecutor {
                                     call.call().getRequest().getVector().getHitCount()))
                             .build());
         }
-        rowCountListener.accept(
-                calls.getFirst().call().getScope(), countRows(calls.getFirst().query()));
-    }
-
-    private static long countRows(VectorQuery query) {
-        long rowCount = 0;
-        for (var partition : query.partitions()) {
-            for (var source : partition.sources()) {
-                rowCount += source.rows().getRange(query.collectionId()).getRowCount();
-            }
-        }
-        return rowCount;
     }
 
     private static void failCall(Call call, Throwable failure) {

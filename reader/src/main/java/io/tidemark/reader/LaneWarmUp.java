@@ -18,6 +18,7 @@ import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
 import io.tidemark.index.segment.Retention;
+import io.tidemark.index.work.TaskRunner;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.reader.rpc.Call;
@@ -73,7 +74,7 @@ final class LaneWarmUp implements ResponseSink {
         PartitionOptions options = new PartitionOptions(
                 lane.components(), () -> Retention.KEEP_ALL, Runnable::run, Runnable::run, HEAD_OPERATION_LIMIT);
         try (PartitionIndex index = new PartitionIndex(directory, directory, options)) {
-            CallExecutor executor = new CallExecutor(lane, _ -> index, _ -> false, (_, _) -> {});
+            CallExecutor executor = new CallExecutor(lane, _ -> index, _ -> false);
             for (int round = 0; round < roundCount; round++) {
                 List<Mutation> mutations = new ArrayList<>();
                 for (int i = 0; i < MUTATIONS_PER_ROUND; i++) {
@@ -85,7 +86,7 @@ final class LaneWarmUp implements ResponseSink {
                     BatchScope scope = createScope();
                     calls.add(new Call(scope, createRequest(scope), Deadline.startNow(Limits.MAX_TIMEOUT_MS), this));
                 }
-                executor.executeCalls(calls);
+                executor.executeCalls(calls, TaskRunner.SERIAL);
             }
         }
     }

@@ -23,7 +23,7 @@ public record ReaderLane(Lane lane, Role role, List<IndexComponent<?>> component
                         Lane.KEYWORD,
                         Role.KEYWORD_READER,
                         List.of(KeywordComponent.INSTANCE, StoredTextComponent.INSTANCE),
-                        16)
+                        32)
                 : new ReaderLane(
                         Lane.VECTOR,
                         Role.VECTOR_READER,

@@ -10,7 +10,6 @@ import io.tidemark.reader.replica.ReplicaSet;
 import io.tidemark.reader.replica.ReplicaSupervisor;
 import io.tidemark.reader.rpc.Call;
 import io.tidemark.reader.rpc.ReaderRpcService;
-import io.tidemark.reader.schedule.CallSplitter;
 import io.tidemark.reader.schedule.SnapshotGate;
 import io.tidemark.reader.schedule.WorkerPool;
 import io.tidemark.storage.ObjectStore;
@@ -52,16 +51,12 @@ public final class ReaderServer implements AutoCloseable {
                 store,
                 this::getSearchNanos,
                 this::publishProgress);
-        CallSplitter splitter = new CallSplitter(Runtime.getRuntime().availableProcessors());
+
         workers = new WorkerPool(
                 Runtime.getRuntime().availableProcessors(),
                 lane.maxBatchSize(),
-                new CallExecutor(
-                                lane,
-                                replicas::findIndex,
-                                controller.getView()::isCollectionDropped,
-                                splitter::recordSize)::executeCalls);
-        gate = new SnapshotGate(replicas::isAwaitingSnapshot, calls -> workers.submitCalls(splitter.splitCalls(calls)));
+                new CallExecutor(lane, replicas::findIndex, controller.getView()::isCollectionDropped)::executeCalls);
+        gate = new SnapshotGate(replicas::isAwaitingSnapshot, workers::submitCalls);
         service = new ReaderRpcService(this::acceptCalls, replicas::getProgress);
         Path warmUpDirectory = config.dataDirectory().resolve("reader-warm-up");
         progressThread = Thread.ofPlatform().daemon().name("reader-progress").unstarted(this::runProgressLoop);

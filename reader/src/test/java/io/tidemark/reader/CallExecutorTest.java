@@ -16,6 +16,7 @@ import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
 import io.tidemark.index.segment.Retention;
+import io.tidemark.index.work.TaskRunner;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.reader.rpc.Call;
@@ -39,8 +40,8 @@ class CallExecutorTest {
     private static final BatchScope SCOPE = new BatchScope(Lane.VECTOR, 1, ROW_COUNT, BitSet.valueOf(new long[] {1}));
 
     @Test
-    void returnsAPartitionsShareOfVectorHitsAndReportsItsRowCount(@TempDir Path directory) throws IOException {
-        List<Long> rowCounts = new ArrayList<>();
+    void returnsAPartitionsShareOfVectorHits(@TempDir Path directory) throws IOException {
+
         List<ReaderResponse> responses = new ArrayList<>();
         try (PartitionIndex index = openIndex(directory, LANE, 1000)) {
             index.applyMutations(
@@ -48,8 +49,8 @@ class CallExecutorTest {
                             .mapToObj(CallExecutorTest::createUpsert)
                             .toList(),
                     ROW_COUNT);
-            new CallExecutor(LANE, _ -> index, _ -> false, (_, rowCount) -> rowCounts.add(rowCount))
-                    .executeCalls(List.of(createCall(200, responses), createCall(0, responses)));
+            new CallExecutor(LANE, _ -> index, _ -> false)
+                    .executeCalls(List.of(createCall(200, responses), createCall(0, responses)), TaskRunner.SERIAL);
         }
 
         Hits shallow = responses.getFirst().getHits();
@@ -58,7 +59,6 @@ class CallExecutorTest {
         assertThat(shallow.getIdsList()).isEqualTo(full.getIdsList().subList(0, 6));
         assertThat(shallow.getIsTruncated()).isTrue();
         assertThat(shallow.getLimit()).isEqualTo(100);
-        assertThat(rowCounts).containsExactly((long) ROW_COUNT);
     }
 
     @ParameterizedTest
@@ -122,8 +122,10 @@ class CallExecutorTest {
         };
         try (PartitionIndex index = openIndex(directory, lane, 1 << 30)) {
             index.applyMutations(mutations, ROW_COUNT);
-            new CallExecutor(lane, _ -> index, _ -> false, (_, _) -> {})
-                    .executeCalls(List.of(new Call(SCOPE, request, Deadline.startNow(Integer.MAX_VALUE), sink)));
+            new CallExecutor(lane, _ -> index, _ -> false)
+                    .executeCalls(
+                            List.of(new Call(SCOPE, request, Deadline.startNow(Integer.MAX_VALUE), sink)),
+                            TaskRunner.SERIAL);
         }
         return responses.toString();
     }

@@ -52,9 +52,7 @@ final class LoopbackReader implements AutoCloseable {
         // With a standing queue of slow calls, the reader would refuse some as overloaded.
         maxPendingCallCount = threadCount * batchSize;
         workers = new WorkerPool(
-                threadCount,
-                lane.maxBatchSize(),
-                new CallExecutor(lane, _ -> index, _ -> false, (_, _) -> {})::executeCalls);
+                threadCount, lane.maxBatchSize(), new CallExecutor(lane, _ -> index, _ -> false)::executeCalls);
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0))
                 .addService(new ReaderRpcService(workers::submitCalls, ReaderProgress::getDefaultInstance))
                 .directExecutor()

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /** Picks a timestamp that the needed partitions can serve now. See {@code journal/snapshot-selection.md}. */
 public final class SnapshotSelector {
@@ -26,6 +28,18 @@ public final class SnapshotSelector {
 
     /** A wider read waits for the mergers to relay the progress. */
     private static final int MAX_PROGRESS_REQUEST_COUNT = 16;
+
+    /** A selection for more partitions is reused for {@link #REUSE_NANOS}, because it visits each of their replicas twice. */
+    private static final int MAX_UNCACHED_PARTITION_COUNT = 16;
+
+    private static final long REUSE_NANOS = Duration.ofMillis(10).toNanos();
+    private static final int CACHE_SIZE = 64;
+
+    private record Selection(
+            long collectionId, List<Lane> lanes, BitSet partitions, long snapshotTs, long expiryNanos) {}
+
+    /** Indexed by a hash of the collection id and the lanes. */
+    private final AtomicReferenceArray<@Nullable Selection> recentSelections = new AtomicReferenceArray<>(CACHE_SIZE);
 
     private final ClusterView view;
     private final ReaderPool readers;
@@ -61,13 +75,29 @@ public final class SnapshotSelector {
         long freshTs = Math.max(awaitFreshTs(deadline), Math.max(namedTs, view.getGcHorizonTs()));
         long floorTs = Math.max(freshTs, request.minTs());
         ErrorCode lagCode = request.minTs() >= freshTs ? ErrorCode.MIN_TS_NOT_REACHED : ErrorCode.TOO_STALE;
+        int cacheIndex = Math.floorMod(collection.getId() + lanes.hashCode(), CACHE_SIZE);
+        Selection recent = recentSelections.get(cacheIndex);
+        if (recent != null
+                && recent.collectionId == collection.getId()
+                && recent.snapshotTs >= floorTs
+                && System.nanoTime() - recent.expiryNanos < 0
+                && recent.lanes.equals(lanes)
+                && recent.partitions.equals(partitions)) {
+            return recent.snapshotTs;
+        }
         List<PartitionReplicas> needed = listReplicas(lanes, partitions);
         long watermarkTs = awaitWatermark(needed, collection.getId(), floorTs, lagCode, deadline);
-        return preferRedundantTs(
+        long snapshotTs = preferRedundantTs(
                 needed,
                 collection.getId(),
                 floorTs,
                 Math.min(watermarkTs, view.getLatestCut().getTs()));
+        if (partitions.cardinality() > MAX_UNCACHED_PARTITION_COUNT) {
+            recentSelections.set(
+                    cacheIndex,
+                    new Selection(collection.getId(), lanes, partitions, snapshotTs, System.nanoTime() + REUSE_NANOS));
+        }
+        return snapshotTs;
     }
 
     private List<PartitionReplicas> listReplicas(List<Lane> lanes, BitSet partitions) {

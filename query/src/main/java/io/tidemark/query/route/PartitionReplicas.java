@@ -22,7 +22,7 @@ public final class PartitionReplicas {
     private final Lane lane;
     private final int partition;
     private final TimestampWaiters waiters = new TimestampWaiters();
-    private volatile List<ReplicaWeights.Share<ReaderPeer>> shares = List.of();
+    private volatile List<List<ReplicaWeights.Share<ReaderPeer>>> sharesByRotation = List.of(List.of());
     private volatile long lastOutageNanos = System.nanoTime();
     private volatile List<ReaderPeer> readers = List.of();
 
@@ -182,15 +182,25 @@ public final class PartitionReplicas {
         this.readers = List.copyOf(readers);
     }
 
-    void setShares(List<ReplicaWeights.Share<ReaderPeer>> shares) {
-        this.shares = shares;
+    void setShares(List<List<ReplicaWeights.Share<ReaderPeer>>> sharesByRotation) {
+        this.sharesByRotation = sharesByRotation;
+    }
+
+    /** Returns the CPU use of the replicas' readers together, in percent of one reader's cores. */
+    int sumCpuPercent() {
+        int percent = 0;
+        for (ReaderPeer reader : readers) {
+            percent += reader.getCpuPercent();
+        }
+        return percent;
     }
 
     /** Returns the reader whose share contains {@code position}, which is from 0 to 1. */
     @Nullable
-    ReaderPeer findPreferredReader(double position) {
+    ReaderPeer findPrimary(long rotation, double position) {
+        List<List<ReplicaWeights.Share<ReaderPeer>>> current = sharesByRotation;
         double end = 0;
-        for (ReplicaWeights.Share<ReaderPeer> share : shares) {
+        for (ReplicaWeights.Share<ReaderPeer> share : current.get(Math.floorMod(rotation, current.size()))) {
             end += share.fraction();
             if (position < end) {
                 return share.reader();

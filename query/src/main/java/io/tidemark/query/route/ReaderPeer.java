@@ -68,6 +68,11 @@ public final class ReaderPeer extends Peer {
         return slowStart.isWarmingUp(nowNanos, scheduler.getRandom());
     }
 
+    int getCpuPercent() {
+        ReaderProgress current = progress;
+        return current == null ? 0 : current.getCpuPercent();
+    }
+
     boolean isLaneWarmingUp() {
         ReaderProgress current = progress;
         return current != null && current.getIsLaneWarmingUp();

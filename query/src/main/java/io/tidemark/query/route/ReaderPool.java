@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -28,6 +29,11 @@ public final class ReaderPool {
     public static final List<Lane> LANES = List.of(Lane.KEYWORD, Lane.VECTOR);
     private static final Map<String, Lane> LANES_BY_ROLE =
             Map.of(Role.KEYWORD_READER.getWireName(), Lane.KEYWORD, Role.VECTOR_READER.getWireName(), Lane.VECTOR);
+
+    /** The primaries change after this much cluster time, so that all replicas keep their code compiled and their data resident. */
+    private static final long ROTATION_MICROS = 2_000_000;
+
+    private final LongAccumulator latestAppliedTs = new LongAccumulator(Math::max, 0);
     private final int partitionCount;
     private final Link.Factory links;
     private final Scheduler scheduler;
@@ -141,15 +147,30 @@ public final class ReaderPool {
                 .collect(Collectors.toSet());
         if (hasNewPlacement || !serving.equals(weightedReaders)) {
             weightedReaders = serving;
-            var shares = ReplicaWeights.computeShares(replicaSets.stream()
-                    .map(replicas -> replicas.getReaders().stream()
-                            .filter(serving::contains)
-                            .toList())
-                    .toList());
-            for (int index = 0; index < shares.size(); index++) {
-                replicaSets.get(index).setShares(shares.get(index));
-            }
+            LANES.forEach(lane -> updateShares(lane, serving));
         }
+    }
+
+    private void updateShares(Lane lane, Set<ReaderPeer> serving) {
+        List<List<ReaderPeer>> placement = IntStream.range(0, partitionCount)
+                .mapToObj(partition -> getReplicas(lane, partition).getReaders().stream()
+                        .filter(serving::contains)
+                        .toList())
+                .toList();
+        int rotationCount = placement.stream().mapToInt(List::size).reduce(1, Math::max);
+        var rotations = IntStream.range(0, rotationCount)
+                .mapToObj(rotation -> ReplicaWeights.computeShares(placement, rotation))
+                .toList();
+        IntStream.range(0, partitionCount)
+                .forEach(partition -> getReplicas(lane, partition)
+                        .setShares(rotations.stream()
+                                .map(shares -> shares.get(partition))
+                                .toList()));
+    }
+
+    /** Returns the number that selects the primaries. It follows the readers' progress, so all brokers agree on it. */
+    long getRotation() {
+        return latestAppliedTs.get() / ROTATION_MICROS;
     }
 
     private void applyAssignments(List<Assignment> currentAssignments) {
@@ -180,6 +201,7 @@ public final class ReaderPool {
         ReaderProgress progress = Objects.requireNonNullElse(reader.getProgress(), ReaderProgress.getDefaultInstance());
         readersByProcessId.putIfAbsent(progress.getProcessId(), reader);
         for (PartitionProgress group : progress.getPartitionsList()) {
+            latestAppliedTs.accumulate(group.getAppliedTs());
             for (int i = 0; i < group.getPartitionsCount(); i++) {
                 getReplicas(group.getLane(), group.getPartitions(i)).publishTimestamp(group.getAppliedTs());
             }

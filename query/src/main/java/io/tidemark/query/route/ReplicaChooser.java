@@ -12,17 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives each partition of one batch to its cheapest replica. Not thread-safe. */
 final class ReplicaChooser {
-    // Costs are in pending queries. A reader that is behind the snapshot waits for it, so it is usable as a last
-    // resort.
-    /** All brokers prefer the same replicas for a snapshot, which gives those larger batches; see {@code journal/goodput.md}. */
-    private static final int NOT_PREFERRED_COST = 32;
+    /** Costs are in milliseconds of latency. A primary has larger batches, and so may be this much slower than an idle replica. */
+    private static final int SECONDARY_COST = 48;
 
-    private static final int PARTIAL_COVER_COST = NOT_PREFERRED_COST + 2;
-    /** One broker of many has too few queries pending at a reader to show that it is slow; see {@code journal/scaling.md}. */
-    private static final int COST_PER_LATENCY_MS = 2;
+    /** One reader with all partitions needs no probe, one set-up and one top-k. */
+    private static final int PARTIAL_COVER_COST = SECONDARY_COST + 2;
 
-    /** One dispatch of a busy merger has over 100 queries, which would override the shares; see {@code journal/query-path-tests.md}. */
-    private static final int WIDE_PENDING_QUERY_DIVISOR = 4;
+    /** Pending queries show a backlog before the latency does, but the batches of a healthy primary have hundreds. */
+    private static final int PENDING_QUERIES_PER_COST = 16;
+
+    /** Replicas that together use more of one reader's cores than this share the batches that either could answer alone. */
+    private static final int MAX_PRIMARY_CPU_PERCENT = 50;
 
     private static final int WARM_UP_COST = 128;
     private static final int SUSPECTED_COST = 1 << 18;
@@ -40,7 +40,8 @@ final class ReplicaChooser {
     private final ReaderPool pool;
     private final BatchScope scope;
     private final long nowNanos;
-    private final double preference;
+    private final long rotation;
+    private final double sharePosition;
     private final Map<ReaderPeer, Candidate> candidates = new LinkedHashMap<>();
 
     /** A reader's cost is computed once, so that neighbouring partitions agree and the batch needs few routes. */
@@ -50,7 +51,8 @@ final class ReplicaChooser {
         this.pool = pool;
         this.scope = scope;
         this.nowNanos = nowNanos;
-        preference = new SplittableRandom(scope.snapshotTs()).nextDouble();
+        rotation = pool.getRotation();
+        sharePosition = new SplittableRandom(nowNanos + scope.snapshotTs()).nextDouble();
     }
 
     List<Route> chooseRoutes(Predicate<ReaderPeer> isAllowed) {
@@ -86,7 +88,8 @@ final class ReplicaChooser {
 
     private @Nullable Candidate chooseReplica(int partition, Predicate<ReaderPeer> isAllowed) {
         PartitionReplicas replicas = pool.getReplicas(scope.lane(), partition);
-        ReaderPeer preferred = replicas.findPreferredReader(preference);
+        ReaderPeer primary = replicas.findPrimary(rotation, sharePosition);
+        boolean isBusy = replicas.sumCpuPercent() > MAX_PRIMARY_CPU_PERCENT;
         Candidate best = null;
         int lowestCost = Integer.MAX_VALUE;
         for (ReaderPeer reader : replicas.getReaders()) {
@@ -95,8 +98,9 @@ final class ReplicaChooser {
                 continue;
             }
             Candidate candidate = candidates.computeIfAbsent(reader, this::createCandidate);
+            int roleCost = reader.equals(primary) ? 0 : SECONDARY_COST;
             int cost = candidate.cost
-                    + (reader.equals(preferred) ? 0 : NOT_PREFERRED_COST)
+                    + (isBusy && candidate.coversScope ? reader.getPendingQueryCount() / 2 : roleCost)
                     + (appliedTs < scope.snapshotTs() ? BEHIND_COST : 0)
                     + (scope.snapshotTs() - appliedTs > FAR_BEHIND_MICROS ? FAR_BEHIND_COST : 0);
             if (cost < lowestCost) {
@@ -109,10 +113,8 @@ final class ReplicaChooser {
 
     private Candidate createCandidate(ReaderPeer reader) {
         boolean coversScope = reader.getServedPartitions().coversScope(scope);
-        boolean isWide =
-                scope.partitions().cardinality() > reader.getServedPartitions().countPartitions();
-        int cost = reader.getPendingQueryCount() / (isWide ? WIDE_PENDING_QUERY_DIVISOR : 1)
-                + (int) (COST_PER_LATENCY_MS * reader.getLatency().getLatencyMs(nowNanos))
+        int cost = reader.getPendingQueryCount() / PENDING_QUERIES_PER_COST
+                + (int) reader.getLatency().getLatencyMs(nowNanos)
                 + (coversScope ? 0 : PARTIAL_COVER_COST)
                 + (reader.isWarmingUp(nowNanos) ? WARM_UP_COST : 0)
                 + (reader.getSlowStart().isCold(nowNanos) ? COLD_COST : 0)

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Collects items whose dispatch costs one message for each of many targets. An idle window dispatches at once; under load it
- * keeps to a message budget, so batches grow with the rate. See journal/merge-tree.md. Thread-safe.
+ * Collects items that share messages. An idle window dispatches at once; under load it keeps an interval between dispatches,
+ * so batches grow with the rate. See journal/whole-batches.md. Thread-safe.
  */
 final class BatchWindow<T> {
     /** 4,000 messages a second. */
@@ -21,7 +21,7 @@ final class BatchWindow<T> {
 
     // Guarded by this.
     private List<T> items = new ArrayList<>();
-    private int maxTargetCount;
+    private long intervalNanos;
     private long nextDispatchNanos;
 
     BatchWindow(Scheduler scheduler, Consumer<List<T>> dispatcher) {
@@ -30,12 +30,18 @@ final class BatchWindow<T> {
         nextDispatchNanos = scheduler.readNanos();
     }
 
-    void addItems(List<T> newItems, int targetCount) {
+    /** Returns the interval that keeps dispatches to {@code targetCount} targets within the message budget. */
+    static long computeIntervalNanos(int targetCount) {
+        return Math.min(MAX_INTERVAL_NANOS, targetCount * NANOS_PER_TARGET);
+    }
+
+    /** @param minIntervalNanos the least time from the dispatch of these items to the next one */
+    void addItems(List<T> newItems, long minIntervalNanos) {
         long delayNanos;
         synchronized (this) {
             boolean isScheduled = !items.isEmpty();
             items.addAll(newItems);
-            maxTargetCount = Math.max(maxTargetCount, targetCount);
+            intervalNanos = Math.max(intervalNanos, minIntervalNanos);
             if (isScheduled || items.isEmpty()) {
                 return;
             }
@@ -51,13 +57,13 @@ final class BatchWindow<T> {
     private void dispatchItems() {
         List<T> due;
         synchronized (this) {
-            long intervalNanos = Math.min(MAX_INTERVAL_NANOS, maxTargetCount * NANOS_PER_TARGET);
+
             // One unused interval is kept, so that the second lane of a lone hybrid query does not wait.
             long nowNanos = scheduler.readNanos();
             nextDispatchNanos = nowNanos + intervalNanos - Math.clamp(nowNanos - nextDispatchNanos, 0, intervalNanos);
             due = items;
             items = new ArrayList<>();
-            maxTargetCount = 0;
+            intervalNanos = 0;
         }
         dispatcher.accept(due);
     }

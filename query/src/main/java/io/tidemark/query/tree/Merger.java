@@ -103,8 +103,8 @@ final class Merger implements BatchTarget {
         if (!tasks.isEmpty()) {
             window.addItems(
                     tasks,
-                    router.pool()
-                            .estimateReaderCount(tasks.getFirst().batch.scope().partitions()));
+                    BatchWindow.computeIntervalNanos(router.pool()
+                            .estimateReaderCount(tasks.getFirst().batch.scope().partitions())));
         }
     }
 

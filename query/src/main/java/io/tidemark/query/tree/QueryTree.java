@@ -24,11 +24,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** One broker's part of the query path: the root of its own reads, and a merger for those of all brokers. Thread-safe. */
 public final class QueryTree implements AutoCloseable {
-    /** The two replicas of both lanes. Queries for so few readers share messages without a window. */
+    /** The two replicas of both lanes. So few readers need no message budget. */
     private static final int MAX_UNBATCHED_READER_COUNT = 4;
+
+    /** Up to this many open queries, as of a few sequential clients, each is sent at once. */
+    private static final int MAX_UNBATCHED_QUERY_COUNT = 8;
+
+    /** Each further open query extends the window's interval by this much. */
+    private static final long INTERVAL_NANOS_PER_QUERY = 125_000;
+
+    /** A read waits for half of this in each of its rounds. */
+    private static final long MAX_LOAD_INTERVAL_NANOS = 6_000_000;
 
     private final Scheduler scheduler;
     private final ResultQuota resultQuota;
@@ -37,8 +47,15 @@ public final class QueryTree implements AutoCloseable {
     private final MergerRouter mergerRouter;
     private final ScatterRunner runner;
     private final Merger merger;
-    private final BatchWindow<RootQuery> window;
+
+    /** For searches of many readers, whose messages have a budget. */
+    private final BatchWindow<RootQuery> wideWindow;
+
+    /** For all other queries, of all collections and both lanes. */
+    private final BatchWindow<RootQuery> narrowWindow;
+
     private final List<RootStream> rootStreams = new CopyOnWriteArrayList<>();
+    private final AtomicInteger openQueryCount = new AtomicInteger();
     private volatile boolean isAcceptingBatches;
 
     // Guarded by this.
@@ -60,7 +77,8 @@ public final class QueryTree implements AutoCloseable {
         runner = new ScatterRunner(new OutageDiagnosis(readers), scheduler);
         merger = new Merger(readerRouter, runner, scheduler, resultQuota);
         mergerRouter = new MergerRouter(brokerName, readersPerMerger, readers, merger, links, scheduler);
-        window = new BatchWindow<>(scheduler, this::dispatchQueries);
+        wideWindow = new BatchWindow<>(scheduler, this::dispatchQueries);
+        narrowWindow = new BatchWindow<>(scheduler, this::dispatchQueries);
     }
 
     public ReaderPool getReaders() {
@@ -83,13 +101,20 @@ public final class QueryTree implements AutoCloseable {
 
     public void submitQuery(RootQuery query) {
         int readerCount = readers.estimateReaderCount(query.scope().partitions());
-        if (readerCount <= MAX_UNBATCHED_READER_COUNT
-                || query.request().hasFetch()
-                || query.request().getIsProbe()
-                || QueryCost.isExpensive(query.request())) {
+        long loadIntervalNanos = Math.clamp(
+                (openQueryCount.incrementAndGet() - MAX_UNBATCHED_QUERY_COUNT) * INTERVAL_NANOS_PER_QUERY,
+                0,
+                MAX_LOAD_INTERVAL_NANOS);
+        if (QueryCost.isExpensive(query.request())) {
             dispatchQueries(List.of(query));
+        } else if (readerCount <= MAX_UNBATCHED_READER_COUNT
+                || query.request().hasFetch()
+                || query.request().getIsProbe()) {
+            narrowWindow.addItems(List.of(query), loadIntervalNanos);
         } else {
-            window.addItems(List.of(query), usesMergers(query) ? mergerRouter.countRanges() : readerCount);
+            int targetCount = usesMergers(query) ? mergerRouter.countRanges() : readerCount;
+            wideWindow.addItems(
+                    List.of(query), Math.max(loadIntervalNanos, BatchWindow.computeIntervalNanos(targetCount)));
         }
     }
 
@@ -110,13 +135,13 @@ public final class QueryTree implements AutoCloseable {
         Set<BatchTarget> targets = new LinkedHashSet<>();
         batches.forEach((key, members) -> runner.startScatter(
                 QueryBatch.encodeQueries(key.scope, Lists.transform(members, RootQuery::request)),
-                new RootListener(members),
+                new RootListener(members, openQueryCount),
                 usesMergers(members.getFirst()) ? mergerRouter : readerRouter,
                 targets));
         targets.forEach(BatchTarget::flushBatches);
     }
 
-    private record RootListener(List<RootQuery> queries) implements Scatter.Listener {
+    private record RootListener(List<RootQuery> queries, AtomicInteger openQueryCount) implements Scatter.Listener {
         @Override
         public Deadline getDeadline(int queryIndex) {
             return queries.get(queryIndex).deadline();
@@ -129,6 +154,7 @@ public final class QueryTree implements AutoCloseable {
 
         @Override
         public void completeQuery(int queryIndex, List<ReaderResponse> parts) {
+            openQueryCount.decrementAndGet();
             queries.get(queryIndex).resultListener().accept(parts);
         }
     }

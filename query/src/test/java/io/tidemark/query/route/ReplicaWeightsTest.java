@@ -28,18 +28,33 @@ class ReplicaWeightsTest {
     }
 
     private static double computeMaxLoad(List<List<Integer>> placement) {
-        return Collections.max(ReplicaWeights.computeShares(placement).stream()
+        return Collections.max(ReplicaWeights.computeShares(placement, 0).stream()
                 .flatMap(List::stream)
                 .collect(Collectors.groupingBy(Share::reader, Collectors.summingDouble(Share::fraction)))
                 .values());
     }
 
-    @Test
-    void aWholeChainHasEqualSharesAndEachReaderHasOnePosition() {
-        assertThat(ReplicaWeights.computeShares(createChain(200, 2, Set.of()))).allSatisfy(shares -> {
-            assertThat(shares).extracting(Share::fraction).containsExactly(0.5, 0.5);
-            assertThat(shares).extracting(share -> share.reader() % 2).containsExactly(0, 1);
-        });
+    @ParameterizedTest
+    @CsvSource({"2,2", "7,2", "200,2", "9,3"})
+    void eachReaderOfAChainIsThePrimaryOfEachOfItsPartitionsInTurn(int readerCount, int replicaCount) {
+        List<List<Integer>> placement = createChain(readerCount, replicaCount, Set.of()).stream()
+                .map(readers -> readers.stream().sorted().toList())
+                .toList();
+        List<List<Integer>> rotations = IntStream.range(0, replicaCount)
+                .mapToObj(rotation -> ReplicaWeights.computeShares(placement, rotation).stream()
+                        .flatMap(List::stream)
+                        .filter(share -> share.fraction() == 1)
+                        .map(Share::reader)
+                        .toList())
+                .toList();
+
+        assertThat(rotations)
+                .allSatisfy(
+                        primaries -> assertThat(primaries).hasSize(readerCount).doesNotHaveDuplicates());
+        IntStream.range(0, readerCount)
+                .forEach(partition -> assertThat(rotations)
+                        .map(primaries -> primaries.get(partition))
+                        .hasSameElementsAs(placement.get(partition)));
     }
 
     @ParameterizedTest
@@ -60,7 +75,7 @@ class ReplicaWeightsTest {
                     .limit(random.nextInt(30))
                     .toList();
 
-            assertThat(ReplicaWeights.computeShares(placement)).zipSatisfy(placement, (shares, readers) -> {
+            assertThat(ReplicaWeights.computeShares(placement, trial % 3)).zipSatisfy(placement, (shares, readers) -> {
                 assertThat(shares).extracting(Share::reader).containsExactlyInAnyOrderElementsOf(readers);
                 assertThat(shares).allMatch(share -> share.fraction() >= 0);
                 assertThat(shares.stream().mapToDouble(Share::fraction).sum())

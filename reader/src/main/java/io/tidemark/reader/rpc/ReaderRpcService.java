@@ -30,6 +30,7 @@ public final class ReaderRpcService extends ReaderServiceGrpc.ReaderServiceImplB
     private volatile boolean isDraining;
 
     // Guarded by this.
+    private final CpuUsage cpuUsage = new CpuUsage();
     private ReaderProgress unversionedProgress = ReaderProgress.getDefaultInstance();
     private ReaderProgress latestProgress = ReaderProgress.newBuilder()
             .setProcessId(UUID.randomUUID().getLeastSignificantBits())
@@ -55,7 +56,11 @@ public final class ReaderRpcService extends ReaderServiceGrpc.ReaderServiceImplB
     public void publishProgress() {
         // The lock keeps an older progress from replacing a newer one.
         synchronized (this) {
-            ReaderProgress progress = isDraining ? ReaderProgress.getDefaultInstance() : progressSupplier.get();
+            ReaderProgress progress = isDraining
+                    ? ReaderProgress.getDefaultInstance()
+                    : progressSupplier.get().toBuilder()
+                            .setCpuPercent(cpuUsage.samplePercent(System.nanoTime()))
+                            .build();
             if (!progress.equals(unversionedProgress)) {
                 unversionedProgress = progress;
                 latestProgress = progress.toBuilder()

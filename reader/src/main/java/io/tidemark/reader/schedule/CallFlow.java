@@ -1,34 +1,49 @@
 package io.tidemark.reader.schedule;
 
 import io.tidemark.api.proto.ReaderRequest;
-import io.tidemark.query.QueueDelay;
 import io.tidemark.query.batch.QueryCost;
 import io.tidemark.reader.rpc.Call;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** The calls of one collection and kind, in arrival order, and their measured cost. {@link FairCallQueue} changes its fields. */
 final class CallFlow {
+    static final long LONG_CALL_NANOS = Duration.ofMillis(20).toNanos();
+
+    private static final long INITIAL_CALL_NANOS = 250_000;
     private static final int SMOOTHING_DIVISOR = 4;
 
-    /** @param isLookup true for statistics, probes and fetches, so that a read waits behind searches in one round only */
-    record Key(long collectionId, boolean isLookup, boolean isExpensive) {
+    enum Kind {
+        /** Statistics, probes and fetches. With a flow of their own, a read waits behind searches in one round only. */
+        LOOKUP,
+        KEYWORD_SEARCH,
+        /** The searches of a batch share one scan. */
+        VECTOR_SEARCH
+    }
+
+    record Key(long collectionId, Kind kind, boolean isExpensive) {
         static Key fromCall(Call call) {
             ReaderRequest request = call.getRequest();
+            boolean isLookup = request.getIsProbe() || request.hasStatistics() || request.hasFetch();
+            Kind searchKind = request.hasVector() ? Kind.VECTOR_SEARCH : Kind.KEYWORD_SEARCH;
             return new Key(
                     call.getScope().collectionId(),
-                    request.getIsProbe() || request.hasStatistics() || request.hasFetch(),
+                    isLookup ? Kind.LOOKUP : searchKind,
                     QueryCost.isExpensive(request));
+        }
+
+        boolean sharesScan() {
+            return kind == Kind.VECTOR_SEARCH && !isExpensive;
         }
     }
 
-    record Entry(Call call, long enqueueNanos, long heapBytes) {}
+    record Entry(Call call, long enqueueNanos, long heapBytes, long expectedNanos) {}
 
     final Key key;
     final Deque<Entry> entries = new ArrayDeque<>(2);
-    final QueueDelay delay;
     long heapBytes;
-    int runningTurnCount;
+    int runningThreadCount;
 
     /** The thread time that the flow has received, on the queue's virtual clock. */
     long virtualNanos;
@@ -36,36 +51,37 @@ final class CallFlow {
     /** Orders the flows with equal {@link #virtualNanos}. */
     long sequenceNumber;
 
-    /** True if the flow was within its share when it became active, and has had no turn since. */
-    boolean isNewlyActive;
+    /** The earliest start of the flow's next scan, unless its batch is full. */
+    long nextScanNanos;
 
     private long meanCallNanos;
-    private int consecutiveSlowTurnCount;
+    private int consecutiveSlowBatchCount;
     private boolean hasMeasuredCost;
 
     CallFlow(Key key, long nowNanos) {
         this.key = key;
-        delay = new QueueDelay(nowNanos);
-        meanCallNanos = key.isExpensive ? QueueDelay.TARGET_NANOS : FairCallQueue.QUANTUM_NANOS / 4;
+        nextScanNanos = nowNanos;
+        meanCallNanos = key.isExpensive ? LONG_CALL_NANOS : INITIAL_CALL_NANOS;
     }
 
-    long getMeanCallNanos() {
-        return meanCallNanos;
+    /** Returns the expected thread time of {@code callCount} calls. */
+    long estimateNanos(int callCount) {
+        return callCount * meanCallNanos;
     }
 
-    /** Returns true if one call is expected to hold a thread for the target delay. One pause of the process does not count. */
+    /** Returns true if one call is expected to take {@link #LONG_CALL_NANOS}. One pause of the process does not count. */
     boolean hasLongCalls() {
-        return meanCallNanos >= QueueDelay.TARGET_NANOS && (key.isExpensive || consecutiveSlowTurnCount >= 2);
+        return meanCallNanos >= LONG_CALL_NANOS && (key.isExpensive || consecutiveSlowBatchCount >= 2);
     }
 
     boolean isIdle() {
-        return entries.isEmpty() && runningTurnCount == 0;
+        return entries.isEmpty() && runningThreadCount == 0;
     }
 
     void recordCallCost(long callNanos) {
         meanCallNanos =
                 Math.max(1, meanCallNanos + (callNanos - meanCallNanos) / (hasMeasuredCost ? SMOOTHING_DIVISOR : 1));
         hasMeasuredCost = true;
-        consecutiveSlowTurnCount = callNanos >= QueueDelay.TARGET_NANOS ? consecutiveSlowTurnCount + 1 : 0;
+        consecutiveSlowBatchCount = callNanos >= LONG_CALL_NANOS ? consecutiveSlowBatchCount + 1 : 0;
     }
 }

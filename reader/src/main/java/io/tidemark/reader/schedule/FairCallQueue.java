@@ -1,6 +1,5 @@
 package io.tidemark.reader.schedule;
 
-import io.tidemark.query.QueueDelay;
 import io.tidemark.reader.rpc.Call;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,10 +14,11 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A reader's queue: start-time fair queueing between {@link CallFlow flows}, by measured thread time. Not thread-safe.
+ * A reader's queue: start-time fair queueing between {@link CallFlow flows}, by measured thread time. A batch is what a flow has
+ * received from all brokers, at any snapshots. See {@code journal/whole-batches.md}. Not thread-safe.
  *
- * <p>A turn reserves a core for one quantum. After that another flow may start beside it, and the operating system preempts the
- * long call. No call waits for a batch to fill: a batch is what has arrived during the flow's previous turn.
+ * <p>The queue uses few threads, because other processes may need the cores. A short batch reserves its thread for one quantum,
+ * and further threads start only for a quantum of queued work each, or for a call that has waited that long.
  */
 final class FairCallQueue {
     static final long NO_WORK = Long.MAX_VALUE;
@@ -26,14 +26,22 @@ final class FairCallQueue {
     /** About one time slice of the operating system. */
     static final long QUANTUM_NANOS = Duration.ofMillis(4).toNanos();
 
-    /** The searches of a vector batch finish together, so the batch stays below the target delay. */
-    private static final long MAX_SCAN_NANOS = QueueDelay.TARGET_NANOS - QUANTUM_NANOS;
+    /** The work of one thread in one batch. A longer scan gets more threads, and other work is divided into batches. */
+    static final long TARGET_BATCH_NANOS = Duration.ofMillis(10).toNanos();
 
-    /** Smaller batches raise the cost of a search, which would make the next batch smaller still. */
-    private static final int MIN_SCAN_LIMIT = 16;
+    static final long MAX_SCAN_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
-    private static final int MAX_SKIPPED_CALL_COUNT = 256;
-    private static final int MAX_IDLE_FLOW_COUNT = 4_096;
+    /** The interval between scans grows only while searches arrive faster than one in this time. */
+    private static final long SCAN_INTERVAL_NANOS_PER_CALL =
+            Duration.ofMillis(2).toNanos();
+
+    /** Scans that take less than the inverse of this share of one core are not worth a wait. */
+    private static final int SCAN_INTERVAL_PER_THREAD_TIME = 4;
+
+    /** Bounds the duration of a scan on all cores, because its searches finish together. */
+    private static final long MAX_SCAN_NANOS = Duration.ofMillis(60).toNanos();
+
+    private static final int MAX_IDLE_FLOW_COUNT = 16_384;
     private static final int HEAP_BYTES_PER_CALL = 1 << 10;
     private static final int HEAP_BYTES_PER_REQUEST_BYTE = 8;
 
@@ -49,24 +57,21 @@ final class FairCallQueue {
             new TreeSet<>(Comparator.<CallFlow>comparingLong(flow -> flow.virtualNanos)
                     .thenComparingLong(flow -> flow.sequenceNumber));
 
-    private final List<Turn> runningTurns = new ArrayList<>();
-
-    /** The wait of flows within their share. It grows only if many collections together overload the reader. */
-    private final QueueDelay sharedDelay;
-
+    private final List<CallBatch> runningBatches = new ArrayList<>();
+    private int runningThreadCount;
+    private long queuedWorkNanos;
     private long freeHeapBytes;
     private long virtualNanos;
     private long nextSequenceNumber;
 
-    FairCallQueue(int coreCount, int maxBatchSize, long maxHeapBytes, long nowNanos) {
+    FairCallQueue(int coreCount, int maxBatchSize, long maxHeapBytes) {
         this.coreCount = coreCount;
         this.maxBatchSize = maxBatchSize;
         freeHeapBytes = maxHeapBytes;
-        sharedDelay = new QueueDelay(nowNanos);
     }
 
-    /** Long calls get at most {@code coreCount + 1} threads. Of the others, 3 are for calls that turn out to be long. */
-    int getThreadCount() {
+    /** Long calls get at most {@code coreCount + 1} workers. Of the others, 3 are for calls that turn out to be long. */
+    int getWorkerCount() {
         return 2 * coreCount + 4;
     }
 
@@ -79,10 +84,11 @@ final class FairCallQueue {
             retireIdleFlow(flow);
             return false;
         }
+        boolean wasIdle = flow.isIdle();
+        CallFlow.Entry entry = new CallFlow.Entry(call, nowNanos, heapBytes, flow.estimateNanos(1));
         flow.heapBytes += heapBytes;
         freeHeapBytes -= heapBytes;
-        boolean wasIdle = flow.isIdle();
-        CallFlow.Entry entry = new CallFlow.Entry(call, nowNanos, heapBytes);
+        queuedWorkNanos += entry.expectedNanos();
         if (call.getRequest().getMaxResponseBytes() == Integer.MAX_VALUE) {
             // It has already waited once, with a size limit, and holds a broker's permit that other collections need.
             flow.entries.addFirst(entry);
@@ -91,171 +97,151 @@ final class FairCallQueue {
         }
         if (flow.entries.size() == 1) {
             long leadNanos = flow.virtualNanos - virtualNanos;
-            flow.isNewlyActive = wasIdle && leadNanos < QUANTUM_NANOS;
             // The clock stops while a long call waits for a thread, and short calls must not pay for that time later.
-            long maxLeadNanos = wasIdle && !flow.hasLongCalls() ? QueueDelay.TARGET_NANOS : Long.MAX_VALUE;
+            long maxLeadNanos = wasIdle && !flow.hasLongCalls() ? CallFlow.LONG_CALL_NANOS : Long.MAX_VALUE;
             chargeFlow(flow, Math.clamp(leadNanos, 0, maxLeadNanos) - leadNanos);
         }
         return true;
     }
 
-    /** Returns the time until a turn can start, or {@link #NO_WORK} if that needs a new call or a finished turn. */
+    /** Returns the time until a batch can start, or {@link #NO_WORK} if that needs a new call or a finished batch. */
     long getDelayNanos(long nowNanos) {
+        if (readyFlows.isEmpty()) {
+            return NO_WORK;
+        }
+        boolean hasFreeThread = hasFreeThread(nowNanos);
         long delayNanos = NO_WORK;
         for (CallFlow flow : readyFlows) {
-            delayNanos = Math.min(delayNanos, getFlowDelayNanos(flow, nowNanos));
+            delayNanos = Math.min(delayNanos, getFlowDelayNanos(flow, hasFreeThread, nowNanos));
             if (delayNanos == 0) {
                 break;
             }
         }
-        return delayNanos == NO_WORK ? NO_WORK : Math.max(delayNanos, getCoreDelayNanos(nowNanos));
+        return Math.max(delayNanos, getReservationDelayNanos(coreCount, nowNanos));
     }
 
-    /** Returns null if no turn can start now. The caller passes the result to {@link #finishTurn}. */
+    /** Returns null if no batch can start now. The caller passes the result to {@link #finishBatch}. */
     @Nullable
-    Turn startTurn(long nowNanos) {
-        if (readyFlows.isEmpty() || getCoreDelayNanos(nowNanos) > 0) {
+    CallBatch startBatch(long nowNanos) {
+        if (readyFlows.isEmpty() || getReservationDelayNanos(coreCount, nowNanos) > 0) {
             return null;
         }
+        boolean hasFreeThread = hasFreeThread(nowNanos);
         for (CallFlow flow : readyFlows) {
-            if (getFlowDelayNanos(flow, nowNanos) == 0) {
-                return startFlowTurn(flow, nowNanos);
+            if (getFlowDelayNanos(flow, hasFreeThread, nowNanos) == 0) {
+                return startFlowBatch(flow, nowNanos);
             }
         }
         return null;
     }
 
-    /** Adds the flow's next call to a turn of calls that run one by one, and returns false if the turn is over. */
-    boolean extendTurn(Turn turn, long nowNanos) {
-        int callCount = turn.calls.size();
-        if (callCount > 0
-                && !turn.isLong
-                && !turn.flow.key.isExpensive()
-                && !turn.calls.getFirst().getRequest().hasVector()
-                && nowNanos - turn.startNanos + turn.flow.getMeanCallNanos() <= QUANTUM_NANOS) {
-            takeCalls(turn, callCount + 1, nowNanos);
+    /** @param threadNanos the elapsed time of the worker and its helpers together */
+    void finishBatch(CallBatch batch, long threadNanos) {
+        CallFlow flow = batch.flow;
+        runningBatches.remove(batch);
+        runningThreadCount -= batch.threadCount;
+        flow.runningThreadCount -= batch.threadCount;
+        if (!batch.calls.isEmpty()) {
+            flow.recordCallCost(threadNanos / batch.calls.size());
         }
-        return turn.calls.size() > callCount;
-    }
-
-    void finishTurn(Turn turn, long nowNanos) {
-        CallFlow flow = turn.flow;
-        runningTurns.remove(turn);
-        flow.runningTurnCount--;
-        long durationNanos = nowNanos - turn.startNanos;
-        if (!turn.calls.isEmpty()) {
-            flow.recordCallCost(durationNanos / turn.calls.size());
+        if (flow.runningThreadCount == 0) {
+            long intervalNanos = Math.min(
+                    (batch.calls.size() - 1) * SCAN_INTERVAL_NANOS_PER_CALL,
+                    SCAN_INTERVAL_PER_THREAD_TIME * threadNanos);
+            flow.nextScanNanos = batch.startNanos + Math.min(MAX_SCAN_INTERVAL_NANOS, intervalNanos);
         }
-        chargeFlow(flow, durationNanos - turn.expectedNanos);
+        chargeFlow(flow, threadNanos - batch.expectedNanos);
         retireIdleFlow(flow);
     }
 
-    /** A turn that is expected to exceed the quantum reserves no core, because waiting for it would gain nothing. */
-    private long getCoreDelayNanos(long nowNanos) {
-        if (runningTurns.size() < coreCount) {
-            return 0;
-        }
+    private boolean hasFreeThread(long nowNanos) {
+        return getReservationDelayNanos(1 + queuedWorkNanos / QUANTUM_NANOS, nowNanos) == 0;
+    }
+
+    /**
+     * Returns 0 if fewer than {@code threadCount} threads are reserved, and otherwise the time until the next reservation ends.
+     * A batch that is expected to exceed the quantum reserves none, because waiting for it would gain nothing.
+     */
+    private long getReservationDelayNanos(long threadCount, long nowNanos) {
         int reservedCount = 0;
         long delayNanos = QUANTUM_NANOS;
-        for (Turn turn : runningTurns) {
-            long remainingNanos = turn.startNanos + QUANTUM_NANOS - nowNanos;
-            if (remainingNanos > 0 && turn.expectedNanos <= QUANTUM_NANOS) {
+        for (CallBatch batch : runningBatches) {
+            long remainingNanos = batch.startNanos + QUANTUM_NANOS - nowNanos;
+            if (remainingNanos > 0 && batch.expectedNanos <= QUANTUM_NANOS) {
                 reservedCount++;
                 delayNanos = Math.min(delayNanos, remainingNanos);
             }
         }
-        return reservedCount < coreCount ? 0 : delayNanos;
+        return reservedCount < threadCount ? 0 : delayNanos;
     }
 
-    /** A running flow gets a further thread for a quantum of queued work, or for a call that has waited that long. */
-    private long getFlowDelayNanos(CallFlow flow, long nowNanos) {
-        boolean isRunning = flow.runningTurnCount > 0;
-        if (flow.runningTurnCount >= coreCount || (flow.hasLongCalls() && !hasThreadForLongTurn(flow))) {
+    private long getFlowDelayNanos(CallFlow flow, boolean hasFreeThread, long nowNanos) {
+        if (flow.hasLongCalls() && !hasWorkerForLongCalls(flow)) {
             return NO_WORK;
         }
-        return !isRunning || flow.entries.size() * flow.getMeanCallNanos() >= QUANTUM_NANOS
-                ? 0
-                : Math.max(0, flow.entries.element().enqueueNanos() + QUANTUM_NANOS - nowNanos);
+        if (flow.key.sharesScan() && flow.entries.size() >= computeBatchLimit(flow)) {
+            // A second full batch uses the cores during the serial phases of the first.
+            return flow.runningThreadCount < 2 * coreCount - 1 ? 0 : NO_WORK;
+        }
+        if (flow.runningThreadCount >= coreCount) {
+            return NO_WORK;
+        }
+        long threadDelayNanos = hasFreeThread ? 0 : flow.entries.element().enqueueNanos() + QUANTUM_NANOS - nowNanos;
+        long scanDelayNanos = flow.key.sharesScan() ? flow.nextScanNanos - nowNanos : 0;
+        return Math.max(0, Math.max(threadDelayNanos, scanDelayNanos));
     }
 
-    /** The last thread is for a collection without a running long call. */
-    private boolean hasThreadForLongTurn(CallFlow flow) {
+    /** The last worker is for a collection without a running long call. */
+    private boolean hasWorkerForLongCalls(CallFlow flow) {
         int count = 0;
-        boolean isCollectionRunning = flow.runningTurnCount > 0;
-        for (Turn turn : runningTurns) {
-            count += turn.isLong ? 1 : 0;
-            isCollectionRunning |= turn.isLong && turn.flow.key.collectionId() == flow.key.collectionId();
+        boolean isCollectionRunning = flow.runningThreadCount > 0;
+        for (CallBatch batch : runningBatches) {
+            count += batch.hasLongCalls ? batch.threadCount : 0;
+            isCollectionRunning |= batch.hasLongCalls && batch.flow.key.collectionId() == flow.key.collectionId();
         }
         return count < coreCount + (isCollectionRunning ? 0 : 1);
     }
 
-    private Turn startFlowTurn(CallFlow flow, long nowNanos) {
+    private int computeBatchLimit(CallFlow flow) {
+        long maxWorkNanos = flow.key.sharesScan() ? MAX_SCAN_NANOS * coreCount : TARGET_BATCH_NANOS;
+        return flow.key.isExpensive() ? 1 : Math.clamp(maxWorkNanos / flow.estimateNanos(1), 1, maxBatchSize);
+    }
+
+    private CallBatch startFlowBatch(CallFlow flow, long nowNanos) {
         virtualNanos = Math.max(virtualNanos, readyFlows.getFirst().virtualNanos);
-        Turn turn = new Turn(flow, nowNanos);
-        CallFlow.Entry first = flow.entries.element();
-        if (flow.isNewlyActive && !turn.isLong) {
-            // Any call may wait for one quantum.
-            sharedDelay.recordWait(Math.max(0, nowNanos - first.enqueueNanos() - QUANTUM_NANOS), nowNanos);
-        }
-        flow.isNewlyActive = false;
-        boolean sharesScan = first.call().getRequest().hasVector() && !flow.key.isExpensive() && !turn.isLong;
-        takeCalls(turn, sharesScan ? planScan(turn) : 1, nowNanos);
-        turn.expectedNanos = turn.calls.size() * flow.getMeanCallNanos();
-        chargeFlow(flow, turn.expectedNanos);
-        flow.runningTurnCount++;
-        runningTurns.add(turn);
-        return turn;
+        List<Call> calls = takeCalls(flow, computeBatchLimit(flow));
+        int threadCount = flow.key.kind() == CallFlow.Kind.VECTOR_SEARCH
+                ? Math.clamp(
+                        Math.ceilDiv(flow.estimateNanos(calls.size()), TARGET_BATCH_NANOS),
+                        1,
+                        countLendableThreads(flow))
+                : 1;
+        CallBatch batch = new CallBatch(flow, calls, threadCount, nowNanos);
+        chargeFlow(flow, batch.expectedNanos);
+        flow.nextScanNanos = nowNanos + MAX_SCAN_INTERVAL_NANOS;
+        flow.runningThreadCount += threadCount;
+        runningThreadCount += threadCount;
+        runningBatches.add(batch);
+        return batch;
     }
 
-    /** Returns the size of a vector batch. It exceeds the time limit only for lack of free cores, and the excess counts as delay. */
-    private int planScan(Turn turn) {
-        long callNanos = turn.flow.getMeanCallNanos();
-        long timelyCount = Math.max(MIN_SCAN_LIMIT, MAX_SCAN_NANOS / callNanos);
-        int countPerCore = Math.ceilDiv(turn.flow.entries.size(), Math.max(1, coreCount - runningTurns.size()));
-        int batchSize = (int) Math.min(maxBatchSize, Math.max(timelyCount, countPerCore));
-        turn.batchDelayNanos = Math.max(0, batchSize - timelyCount) * callNanos;
-        return batchSize;
+    /** Returns the number of cores that other flows do not use, and at least 1. */
+    private int countLendableThreads(CallFlow flow) {
+        return Math.max(1, coreCount - (runningThreadCount - flow.runningThreadCount));
     }
 
-    /** Fills the turn to {@code maxCount} calls. Vector searches of other partitions share no scan, and stay for other threads. */
-    private void takeCalls(Turn turn, int maxCount, long nowNanos) {
-        CallFlow flow = turn.flow;
-        List<CallFlow.Entry> skipped = new ArrayList<>(0);
-        while (turn.calls.size() < maxCount && skipped.size() < MAX_SKIPPED_CALL_COUNT && !flow.entries.isEmpty()) {
+    private List<Call> takeCalls(CallFlow flow, int maxCount) {
+        List<Call> calls = new ArrayList<>(Math.min(maxCount, flow.entries.size()));
+        while (calls.size() < maxCount && !flow.entries.isEmpty()) {
             CallFlow.Entry entry = flow.entries.remove();
-            if (turn.calls.isEmpty() || canShareTurn(entry.call(), turn.calls.getFirst())) {
-                takeCall(turn, entry, nowNanos);
-            } else {
-                skipped.add(entry);
+            flow.heapBytes -= entry.heapBytes();
+            freeHeapBytes += entry.heapBytes();
+            queuedWorkNanos -= entry.expectedNanos();
+            if (!entry.call().isCancelled()) {
+                calls.add(entry.call());
             }
         }
-        skipped.reversed().forEach(flow.entries::addFirst);
-        if (flow.entries.isEmpty()) {
-            readyFlows.remove(flow);
-        }
-    }
-
-    private static boolean canShareTurn(Call call, Call first) {
-        return !call.getRequest().hasVector()
-                || call.getScope().partitions().intersects(first.getScope().partitions());
-    }
-
-    private void takeCall(Turn turn, CallFlow.Entry entry, long nowNanos) {
-        CallFlow flow = turn.flow;
-        Call call = entry.call();
-        flow.heapBytes -= entry.heapBytes();
-        freeHeapBytes += entry.heapBytes();
-        if (call.isCancelled()) {
-            return;
-        }
-        long waitNanos = nowNanos - entry.enqueueNanos() + turn.batchDelayNanos;
-        flow.delay.recordWait(waitNanos, nowNanos);
-        call.setQueueDelays(flow.delay.computeSustainedNanos(waitNanos), sharedDelay.computeSustainedNanos(waitNanos));
-        // Otherwise every call of a standing queue would start just before its deadline, and none would finish.
-        boolean isShed = turn.isLong
-                && !flow.entries.isEmpty()
-                && call.getDeadline().getExpiryNanos() - nowNanos < Math.min(waitNanos, 2 * flow.getMeanCallNanos());
-        (isShed ? turn.shedCalls : turn.calls).add(call);
+        return calls;
     }
 
     /** Moves the flow behind the others of its new virtual time. */

@@ -1,46 +1,73 @@
 package io.tidemark.reader.schedule;
 
-import com.google.common.collect.AbstractIterator;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.proto.NodeReport;
+import io.tidemark.index.work.TaskRunner;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the turns of a {@link FairCallQueue}. The most recently idle thread wakes first, because its scratch memory is still cached. */
+/** Runs the batches of a {@link FairCallQueue}. The most recently idle thread wakes first, because its scratch memory is still cached. */
 public final class WorkerPool implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerPool.class);
     private static final int QUEUE_HEAP_DIVISOR = 4;
 
-    private final Consumer<Iterable<Call>> callExecutor;
+    private final BiConsumer<List<Call>, TaskRunner> callExecutor;
+    private final ExecutorService helpers;
     private final ReentrantLock lock = new ReentrantLock();
 
-    // Guarded by lock.
+    @GuardedBy("lock")
     private final FairCallQueue queue;
+
+    @GuardedBy("lock")
     private final Deque<Condition> idleWorkers = new ArrayDeque<>();
+
+    @GuardedBy("lock")
     private final BatchCounters batchCounters = new BatchCounters();
+
+    @GuardedBy("lock")
     private long busyNanos;
-    private boolean hasTimedWaiter;
+
+    @GuardedBy("lock")
     private boolean isClosed;
 
-    /** @param callExecutor completes every call. It iterates once, and the iteration takes calls from the queue. */
-    public WorkerPool(int coreCount, int maxBatchSize, Consumer<Iterable<Call>> callExecutor) {
+    /** The idle worker that wakes at {@link #timedWakeupNanos} to start a delayed batch. */
+    @GuardedBy("lock")
+    private @Nullable Condition timedWorker;
+
+    @GuardedBy("lock")
+    private long timedWakeupNanos;
+
+    /** @param callExecutor completes every call */
+    public WorkerPool(int coreCount, int maxBatchSize, BiConsumer<List<Call>, TaskRunner> callExecutor) {
         this.callExecutor = callExecutor;
-        queue = new FairCallQueue(
-                coreCount, maxBatchSize, Runtime.getRuntime().maxMemory() / QUEUE_HEAP_DIVISOR, System.nanoTime());
+        queue = new FairCallQueue(coreCount, maxBatchSize, Runtime.getRuntime().maxMemory() / QUEUE_HEAP_DIVISOR);
+        helpers = new ThreadPoolExecutor(
+                coreCount,
+                coreCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().daemon().name("reader-helper-", 0).factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
         // A lower priority would put searches behind the JIT compilers and an indexer on the same cores.
         ThreadFactory threads =
                 Thread.ofPlatform().daemon().name("reader-worker-", 0).factory();
-        for (int i = 0; i < queue.getThreadCount(); i++) {
+        for (int i = 0; i < queue.getWorkerCount(); i++) {
             threads.newThread(this::runWorker).start();
         }
     }
@@ -66,7 +93,7 @@ public final class WorkerPool implements AutoCloseable {
         }
     }
 
-    /** Returns the elapsed time of all finished turns. Turns can share a core, so it may exceed the cores' time. */
+    /** Returns the elapsed time of all finished batches. Threads can share a core, so it may exceed the cores' time. */
     public long getBusyNanos() {
         lock.lock();
         try {
@@ -85,91 +112,98 @@ public final class WorkerPool implements AutoCloseable {
         }
     }
 
+    @GuardedBy("lock")
     private void wakeWorker(long nowNanos) {
         if (idleWorkers.isEmpty()) {
             return;
         }
         long delayNanos = queue.getDelayNanos(nowNanos);
-        if (delayNanos == 0 || (delayNanos != FairCallQueue.NO_WORK && !hasTimedWaiter)) {
+        if (delayNanos == 0 || needsTimedWorker(delayNanos, nowNanos)) {
             idleWorkers.pop().signal();
         }
     }
 
-    /** Consecutive turns within one quantum share their response messages. */
+    @GuardedBy("lock")
+    private boolean needsTimedWorker(long delayNanos, long nowNanos) {
+        return delayNanos != FairCallQueue.NO_WORK
+                && (timedWorker == null || nowNanos + delayNanos - timedWakeupNanos < 0);
+    }
+
+    /** Consecutive batches within one quantum share their response messages. */
     private void runWorker() {
         Condition wakeup = lock.newCondition();
         List<Call> unflushedCalls = new ArrayList<>();
         try {
-            Turn turn = awaitTurn(wakeup);
-            while (turn != null) {
-                long flushNanos = turn.startNanos + FairCallQueue.QUANTUM_NANOS;
+            CallBatch batch = awaitBatch(wakeup);
+            while (batch != null) {
+                long flushNanos = batch.startNanos + FairCallQueue.QUANTUM_NANOS;
                 do {
-                    executeTurn(turn);
-                    unflushedCalls.addAll(turn.calls);
-                    turn = switchTurn(turn);
-                } while (turn != null
-                        && !turn.flow.key.isExpensive()
-                        && turn.startNanos + turn.expectedNanos - flushNanos < 0);
+                    unflushedCalls.addAll(batch.calls);
+                    batch = switchBatch(batch, executeBatch(batch));
+                } while (batch != null
+                        && !batch.flow.key.isExpensive()
+                        && batch.startNanos + batch.expectedNanos - flushNanos < 0);
                 unflushedCalls.forEach(call -> call.getSink().flushResponses());
                 unflushedCalls.clear();
-                turn = turn == null ? awaitTurn(wakeup) : turn;
+                batch = batch == null ? awaitBatch(wakeup) : batch;
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
     }
 
-    private void executeTurn(Turn turn) {
-        for (Call call : turn.shedCalls) {
-            call.fail(ErrorCode.OVERLOADED, "The reader's queue is too long for timeout_ms; retry at a lower rate");
-        }
+    /** Returns the elapsed time of the batch's threads together. */
+    private long executeBatch(CallBatch batch) {
+        BorrowedThreads threads = new BorrowedThreads(helpers, batch.threadCount);
         try {
-            callExecutor.accept(() -> new TurnIterator(turn));
+            callExecutor.accept(batch.calls, batch.threadCount == 1 ? TaskRunner.SERIAL : threads);
         } catch (RuntimeException | Error e) {
-            LOG.error("A batch of {} calls failed", turn.calls.size(), e);
-            turn.calls.forEach(call -> call.fail(ErrorCode.INTERNAL, "The reader failed: " + e));
+            LOG.error("A batch of {} calls failed", batch.calls.size(), e);
+            batch.calls.forEach(call -> call.fail(ErrorCode.INTERNAL, "The reader failed: " + e));
         }
+        return System.nanoTime() - batch.startNanos + threads.getExtraNanos();
     }
 
-    private @Nullable Turn switchTurn(Turn finished) {
+    private @Nullable CallBatch switchBatch(CallBatch finished, long threadNanos) {
         lock.lock();
         try {
-            long nowNanos = System.nanoTime();
-            queue.finishTurn(finished, nowNanos);
-            busyNanos += nowNanos - finished.startNanos;
-            batchCounters.recordBatch(finished.calls, finished.startNanos, nowNanos);
-            return isClosed ? null : startTurn(nowNanos);
+            queue.finishBatch(finished, threadNanos);
+            busyNanos += threadNanos;
+            batchCounters.recordBatch(finished.calls, finished.startNanos, finished.startNanos + threadNanos);
+            return isClosed ? null : startBatch(System.nanoTime());
         } finally {
             lock.unlock();
         }
     }
 
-    private @Nullable Turn startTurn(long nowNanos) {
-        Turn turn = queue.startTurn(nowNanos);
-        if (turn != null) {
+    @GuardedBy("lock")
+    private @Nullable CallBatch startBatch(long nowNanos) {
+        CallBatch batch = queue.startBatch(nowNanos);
+        if (batch != null) {
             wakeWorker(nowNanos);
         }
-        return turn;
+        return batch;
     }
 
     /** Returns null once the pool is closed. */
-    private @Nullable Turn awaitTurn(Condition wakeup) throws InterruptedException {
+    private @Nullable CallBatch awaitBatch(Condition wakeup) throws InterruptedException {
         lock.lock();
         try {
             while (!isClosed) {
                 long nowNanos = System.nanoTime();
-                Turn turn = startTurn(nowNanos);
-                if (turn != null) {
-                    return turn;
+                CallBatch batch = startBatch(nowNanos);
+                if (batch != null) {
+                    return batch;
                 }
                 long delayNanos = queue.getDelayNanos(nowNanos);
                 idleWorkers.push(wakeup);
-                if (delayNanos == FairCallQueue.NO_WORK || hasTimedWaiter) {
-                    wakeup.await();
-                } else {
-                    hasTimedWaiter = true;
+                if (needsTimedWorker(delayNanos, nowNanos)) {
+                    timedWorker = wakeup;
+                    timedWakeupNanos = nowNanos + delayNanos;
                     wakeup.awaitNanos(delayNanos);
-                    hasTimedWaiter = false;
+                    timedWorker = wakeup.equals(timedWorker) ? null : timedWorker;
+                } else {
+                    wakeup.await();
                 }
                 idleWorkers.remove(wakeup);
             }
@@ -181,36 +215,13 @@ public final class WorkerPool implements AutoCloseable {
 
     @Override
     public void close() {
+        helpers.shutdown();
         lock.lock();
         try {
             isClosed = true;
             idleWorkers.forEach(Condition::signal);
         } finally {
             lock.unlock();
-        }
-    }
-
-    /** Takes each further call only when the previous one has ended, so that a slow call leaves the rest to other threads. */
-    private final class TurnIterator extends AbstractIterator<Call> {
-        private final Turn turn;
-        private int nextIndex;
-
-        TurnIterator(Turn turn) {
-            this.turn = turn;
-        }
-
-        @Override
-        protected @Nullable Call computeNext() {
-            return nextIndex < turn.calls.size() || extendTurn() ? turn.calls.get(nextIndex++) : endOfData();
-        }
-
-        private boolean extendTurn() {
-            lock.lock();
-            try {
-                return queue.extendTurn(turn, System.nanoTime());
-            } finally {
-                lock.unlock();
-            }
         }
     }
 }

@@ -22,6 +22,7 @@ import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.Segment;
 import io.tidemark.index.segment.SegmentWriter;
 import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.index.work.TaskRunner;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.merge.RankDepth;
@@ -47,7 +48,7 @@ final class IndexedPartitions implements AutoCloseable {
     private static final List<IndexComponent<?>> COMPONENTS = LANE.components();
 
     private final List<PartitionIndex> indexes = new ArrayList<>();
-    private final CallExecutor executor = new CallExecutor(LANE, indexes::get, _ -> false, (_, _) -> {});
+    private final CallExecutor executor = new CallExecutor(LANE, indexes::get, _ -> false);
     private final Random random;
 
     IndexedPartitions(Path directory, List<Write> writes, int partitionCount, Random random) throws IOException {
@@ -128,7 +129,9 @@ final class IndexedPartitions implements AutoCloseable {
         owned.forEach(partitions::set);
         BatchScope scope = new BatchScope(Lane.KEYWORD, Write.COLLECTION_ID, snapshotTs, partitions);
         List<ReaderResponse> responses = new ArrayList<>();
-        executor.executeCalls(List.of(new Call(scope, request, Deadline.startNow(Integer.MAX_VALUE), responses::add)));
+        executor.executeCalls(
+                List.of(new Call(scope, request, Deadline.startNow(Integer.MAX_VALUE), responses::add)),
+                TaskRunner.SERIAL);
         ReaderResponse response = Iterables.getOnlyElement(responses);
         assertThat(response.getFailure().getMessage()).isEmpty();
         if (request.getPartitionCount() > 0) {

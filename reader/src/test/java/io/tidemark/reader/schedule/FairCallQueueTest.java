@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 
 /** All times are virtual. */
@@ -37,7 +38,6 @@ class FairCallQueueTest {
             .setVector(VectorRequest.getDefaultInstance())
             .build();
 
-    private final List<ReaderResponse> responses = new ArrayList<>();
     private long nowNanos;
     private FairCallQueue queue = createQueue(1);
 
@@ -45,38 +45,71 @@ class FairCallQueueTest {
     void anIdleReaderStartsEachCallAtOnce() {
         for (int i = 0; i < 10; i++) {
             offerCalls(1, VECTOR, 1);
-            assertThat(runTurn(5 * MS).calls).hasSize(1);
+            assertThat(runBatch(5 * MS).calls).hasSize(1);
         }
         assertThat(queue.getDelayNanos(nowNanos)).isEqualTo(NO_WORK);
     }
 
     @Test
-    void vectorBatchesGrowWithTheLoad() {
-        assertThat(measureBatchSize(500)).isEqualTo(1);
-        assertThat(measureBatchSize(5_000)).isBetween(9, 11);
-        assertThat(measureBatchSize(8_000)).isBetween(35, 41);
+    void vectorBatchesGrowWithTheLoadAlthoughCoresAreIdle() {
+        queue = createQueue(8);
+        assertThat(measureBatchSize(200)).isEqualTo(1);
+        assertThat(measureBatchSize(2_000)).isBetween(39, 41);
+        assertThat(measureBatchSize(8_000)).isEqualTo(64);
+        assertThat(measureBatchSize(200)).isEqualTo(1);
     }
 
-    /** A batch costs 1 ms, and 0.1 ms for each search. */
+    /** Returns the size of the last batch of one second. A batch costs 2 ms, and 0.1 ms for each search. */
     private int measureBatchSize(int callsPerSecond) {
+        ToLongFunction<CallBatch> cost = batch -> 2 * MS + batch.calls.size() * MS / 10;
+        List<CallBatch> running = new ArrayList<>();
         int batchSize = 0;
-        for (int i = 0; i < 50; i++) {
-            batchSize = (int) Math.max(1, (MS + batchSize * MS / 10) * callsPerSecond / (1_000 * MS));
-            offerCalls(1, VECTOR, batchSize);
-            batchSize = runTurn(MS + batchSize * MS / 10).calls.size();
+        for (int i = 0; i < callsPerSecond; i++) {
+            nowNanos += 1_000 * MS / callsPerSecond;
+            while (!running.isEmpty()
+                    && nowNanos - running.getFirst().startNanos
+                            >= cost.applyAsLong(running.getFirst()) / running.getFirst().threadCount) {
+                CallBatch finished = running.removeFirst();
+                queue.finishBatch(finished, cost.applyAsLong(finished));
+            }
+            offerCalls(1, VECTOR, 1);
+            CallBatch batch = queue.startBatch(nowNanos);
+            if (batch != null) {
+                running.add(batch);
+                batchSize = batch.calls.size();
+            }
         }
+        running.forEach(batch -> queue.finishBatch(batch, cost.applyAsLong(batch)));
         return batchSize;
     }
 
     @Test
-    void aLargeVectorBatchIsDividedAmongTheFreeCoresOnly() {
-        queue = createQueue(2);
-        offerCalls(1, VECTOR, 100);
-        assertThat(startTurn().calls).hasSize(50);
-        assertThat(runTurn(50 * MS).calls).hasSize(50);
+    void aLongScanStaysOneBatchAndBorrowsTheFreeCores() {
+        queue = createQueue(8);
+        offerCalls(1, VECTOR, 1);
+        runBatch(2 * MS);
+        offerCalls(1, VECTOR, 20);
+        assertThat(runBatch(40 * MS).threadCount).isEqualTo(4);
+        offerCalls(2, FACETS, 1);
+        startBatch();
         offerCalls(1, VECTOR, 60);
-        assertThat(runTurn(60 * MS).calls).hasSize(60);
-        assertThat(responses.getLast().getQueueDelayMs()).isPositive();
+        CallBatch batch = startBatch();
+        assertThat(batch.calls).hasSize(60);
+        assertThat(batch.threadCount).isEqualTo(7);
+    }
+
+    @Test
+    void shortCallsOfManyCollectionsShareOneThread() {
+        queue = createQueue(8);
+        for (int collectionId = 0; collectionId < 10; collectionId++) {
+            offerCalls(collectionId, KEYWORD, 1);
+        }
+        for (int i = 0; i < 10; i++) {
+            CallBatch batch = startBatch();
+            assertThat(queue.startBatch(nowNanos)).isNull();
+            nowNanos += MS / 10;
+            queue.finishBatch(batch, MS / 10);
+        }
     }
 
     @Test
@@ -84,14 +117,12 @@ class FairCallQueueTest {
         offerCalls(1, KEYWORD, 5_000);
         offerCalls(2, KEYWORD, 5_000);
         long[] threadNanos = new long[3];
-        while (nowNanos < 900 * MS) {
-            Turn turn = startTurn();
-            int collectionId = (int) turn.flow.key.collectionId();
-            do {
-                nowNanos += collectionId == 1 ? MS / 5 : 15 * MS;
-            } while (queue.extendTurn(turn, nowNanos));
-            queue.finishTurn(turn, nowNanos);
-            threadNanos[collectionId] += nowNanos - turn.startNanos;
+        while (nowNanos < 1_900 * MS) {
+            CallBatch batch = startBatch();
+            int collectionId = (int) batch.flow.key.collectionId();
+            nowNanos += batch.calls.size() * (collectionId == 1 ? MS / 5 : 15 * MS);
+            queue.finishBatch(batch, nowNanos - batch.startNanos);
+            threadNanos[collectionId] += nowNanos - batch.startNanos;
         }
         assertThat(Math.abs(threadNanos[1] - threadNanos[2])).isLessThanOrEqualTo(15 * MS);
     }
@@ -99,11 +130,11 @@ class FairCallQueueTest {
     @Test
     void aNewCollectionAndAFetchPassABacklog() {
         offerCalls(1, KEYWORD, 1_000);
-        runTurn(MS);
+        runBatch(MS);
         offerCalls(2, KEYWORD, 1);
         offerCalls(1, FETCH, 1);
-        assertThat(runTurn(MS).flow.key.collectionId()).isEqualTo(2);
-        assertThat(runTurn(MS).flow.key.isLookup()).isTrue();
+        assertThat(runBatch(MS).flow.key.collectionId()).isEqualTo(2);
+        assertThat(runBatch(MS).flow.key.kind()).isEqualTo(CallFlow.Kind.LOOKUP);
     }
 
     @Test
@@ -111,24 +142,26 @@ class FairCallQueueTest {
         for (int collectionId = 1; collectionId <= 256; collectionId++) {
             offerCalls(collectionId, FACETS, 2);
         }
-        startTurn();
-        startTurn();
+        startBatch();
+        startBatch();
         assertThat(queue.getDelayNanos(nowNanos)).isEqualTo(NO_WORK);
         offerCalls(1, KEYWORD, 1);
-        assertThat(startTurn().flow.key.isExpensive()).isFalse();
+        assertThat(startBatch().flow.key.isExpensive()).isFalse();
     }
 
     @Test
     void longCallsOfSeveralKindsLeaveAThreadForAnotherCollection() {
-        offerCalls(1, KEYWORD, 3);
-        runTurn(100 * MS);
-        runTurn(100 * MS);
+        for (int i = 0; i < 2; i++) {
+            offerCalls(1, KEYWORD, 1);
+            runBatch(100 * MS);
+        }
+        offerCalls(1, KEYWORD, 1);
         offerCalls(1, FACETS, 1);
-        startTurn();
-        assertThat(queue.startTurn(nowNanos)).isNull();
+        startBatch();
+        assertThat(queue.startBatch(nowNanos)).isNull();
 
         offerCalls(2, FACETS, 1);
-        assertThat(startTurn().flow.key.collectionId()).isEqualTo(2);
+        assertThat(startBatch().flow.key.collectionId()).isEqualTo(2);
     }
 
     @Test
@@ -138,7 +171,7 @@ class FairCallQueueTest {
                 FACETS.toBuilder().setMaxResponseBytes(Integer.MAX_VALUE).build();
         offerCalls(1, repeated, 1);
 
-        assertThat(startTurn().calls.getFirst().getRequest()).isEqualTo(repeated);
+        assertThat(startBatch().calls.getFirst().getRequest()).isEqualTo(repeated);
     }
 
     @Test
@@ -146,64 +179,47 @@ class FairCallQueueTest {
         for (int collectionId = 10; collectionId < 13; collectionId++) {
             offerCalls(collectionId, FACETS, 1);
         }
-        startTurn();
-        startTurn();
+        startBatch();
+        startBatch();
         for (int i = 0; i < 500; i++) {
             offerCalls(1, KEYWORD, 1);
-            runTurn(MS);
+            runBatch(MS);
         }
-        offerCalls(2, KEYWORD, 500);
-        runTurns(20);
+        offerCalls(2, KEYWORD, 5_000);
+        runBatches(20);
         offerCalls(1, KEYWORD, 1);
-        assertThat(List.of(runTurn(MS), runTurn(MS))).anyMatch(turn -> turn.flow.key.collectionId() == 1);
+        assertThat(List.of(runBatch(MS), runBatch(MS))).anyMatch(batch -> batch.flow.key.collectionId() == 1);
     }
 
     @Test
     void anUnexpectedlySlowCallDelaysAnotherCollectionByOneQuantum() {
         offerCalls(1, KEYWORD, 2);
-        startTurn();
+        startBatch();
         offerCalls(2, KEYWORD, 1);
-        assertThat(queue.startTurn(nowNanos)).isNull();
+        assertThat(queue.startBatch(nowNanos)).isNull();
         assertThat(queue.getDelayNanos(nowNanos)).isEqualTo(QUANTUM_NANOS);
         nowNanos += QUANTUM_NANOS;
-        assertThat(startTurn().flow.key.collectionId()).isEqualTo(2);
+        assertThat(startBatch().flow.key.collectionId()).isEqualTo(2);
     }
 
     @Test
     void aSecondThreadJoinsForAQuantumOfWorkOrOfWaiting() {
         queue = createQueue(4);
-        offerCalls(1, KEYWORD, 2);
-        startTurn();
+        offerCalls(1, KEYWORD, 1);
+        startBatch();
+        offerCalls(1, KEYWORD, 1);
         assertThat(queue.getDelayNanos(nowNanos)).isEqualTo(QUANTUM_NANOS);
         assertThat(queue.getDelayNanos(nowNanos + QUANTUM_NANOS)).isZero();
-        offerCalls(1, KEYWORD, 10);
+        offerCalls(1, KEYWORD, 16);
         assertThat(queue.getDelayNanos(nowNanos)).isZero();
     }
 
     @Test
-    void vectorSearchesOfOtherPartitionsGoToOtherThreads() {
-        queue = createQueue(4);
+    void vectorSearchesOfDifferentPartitionsShareABatch() {
         for (int i = 0; i < 20; i++) {
             queue.offerCall(createCall(1, i % 2, VECTOR), nowNanos);
         }
-        for (int partition : List.of(0, 1)) {
-            assertThat(startTurn().calls)
-                    .hasSize(10)
-                    .allMatch(call -> call.getScope().partitions().get(partition));
-        }
-    }
-
-    @Test
-    void aLongCallThatCannotFinishInTimeIsShedForANewerOne() {
-        offerCalls(1, FACETS, 4);
-        runTurn(300 * MS);
-        runTurn(300 * MS);
-        offerCalls(1, FACETS, 1);
-        Turn turn = startTurn();
-        assertThat(turn.shedCalls).hasSize(2);
-        assertThat(turn.calls)
-                .singleElement()
-                .matches(call -> call.getDeadline().arrivalNanos() == nowNanos);
+        assertThat(startBatch().calls).hasSize(20);
     }
 
     @Test
@@ -222,23 +238,23 @@ class FairCallQueueTest {
         queue.offerCall(cancelled, nowNanos);
         queue.offerCall(active, nowNanos);
         isCancelled.set(true);
-        assertThat(startTurn().calls).containsExactly(active);
+        assertThat(startBatch().calls).containsExactly(active);
     }
 
     @Test
     void aFetchWaitsAtMostOneQuantumWhileAllSearchThreadsAreBusy() {
         offerCalls(1, KEYWORD, 1_000);
-        while (queue.startTurn(nowNanos) != null) {
+        while (queue.startBatch(nowNanos) != null) {
             nowNanos += QUANTUM_NANOS;
         }
         offerCalls(1, FETCH, 1);
         nowNanos += QUANTUM_NANOS;
-        assertThat(startTurn().flow.key.isLookup()).isTrue();
+        assertThat(startBatch().flow.key.kind()).isEqualTo(CallFlow.Kind.LOOKUP);
     }
 
     @Test
     void oneCollectionFillsOnlyHalfOfTheMemory() {
-        queue = new FairCallQueue(1, 64, 100 << 10, nowNanos);
+        queue = new FairCallQueue(1, 64, 100 << 10);
         int acceptedCount = 0;
         while (queue.offerCall(createCall(1, 0, KEYWORD), nowNanos)) {
             acceptedCount++;
@@ -247,50 +263,21 @@ class FairCallQueueTest {
         offerCalls(2, KEYWORD, 20);
     }
 
-    @Test
-    void aBacklogIsReportedOnlyAsItsCollectionsDelay() {
-        offerCalls(1, KEYWORD, 200);
-        runTurns(199);
-        assertThat(responses.getLast().getQueueDelayMs()).isGreaterThan(100);
-        assertThat(responses.getLast().getSharedQueueDelayMs()).isZero();
-        offerCalls(2, KEYWORD, 1);
-        runTurn(MS);
-        assertThat(responses.getLast()).isEqualTo(ReaderResponse.getDefaultInstance());
-    }
-
-    @Test
-    void manySmallCollectionsReportASharedDelay() {
-        for (int collectionId = 0; collectionId < 200; collectionId++) {
-            offerCalls(collectionId, KEYWORD, 1);
-        }
-        runTurns(200);
-        assertThat(responses.getLast().getSharedQueueDelayMs()).isGreaterThan(100);
-    }
-
-    @Test
-    void aShortPauseIsReportedBelowTheTarget() {
-        offerCalls(1, KEYWORD, 5);
-        runTurn(30 * MS);
-        runTurns(4);
-        assertThat(responses.getLast().getQueueDelayMs()).isBetween(1, 19);
-    }
-
-    private void runTurns(int turnCount) {
-        for (int i = 0; i < turnCount; i++) {
-            runTurn(MS);
+    private void runBatches(int batchCount) {
+        for (int i = 0; i < batchCount; i++) {
+            runBatch(MS);
         }
     }
 
-    private Turn runTurn(long durationNanos) {
-        Turn turn = startTurn();
+    private CallBatch runBatch(long durationNanos) {
+        CallBatch batch = startBatch();
         nowNanos += durationNanos;
-        turn.calls.forEach(call -> call.complete(ReaderResponse.getDefaultInstance()));
-        queue.finishTurn(turn, nowNanos);
-        return turn;
+        queue.finishBatch(batch, durationNanos);
+        return batch;
     }
 
-    private Turn startTurn() {
-        return Objects.requireNonNull(queue.startTurn(nowNanos), "no turn can start");
+    private CallBatch startBatch() {
+        return Objects.requireNonNull(queue.startBatch(nowNanos), "no batch can start");
     }
 
     private void offerCalls(long collectionId, ReaderRequest request, int callCount) {
@@ -302,10 +289,10 @@ class FairCallQueueTest {
 
     private Call createCall(long collectionId, int partition, ReaderRequest request) {
         BatchScope scope = new BatchScope(Lane.VECTOR, collectionId, 0, BitSet.valueOf(new long[] {1L << partition}));
-        return new Call(scope, request, new Deadline(nowNanos, 1_000), responses::add);
+        return new Call(scope, request, new Deadline(nowNanos, 1_000), _ -> {});
     }
 
     private static FairCallQueue createQueue(int coreCount) {
-        return new FairCallQueue(coreCount, 64, 1 << 30, 0);
+        return new FairCallQueue(coreCount, 64, 1 << 30);
     }
 }

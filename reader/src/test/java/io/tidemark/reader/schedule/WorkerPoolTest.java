@@ -25,7 +25,7 @@ class WorkerPoolTest {
     void searchesHaveThePriorityOfTheProcess() throws Exception {
         FutureTask<String> workerNiceValue = new FutureTask<>(WorkerPoolTest::readNiceValue);
         BatchScope scope = new BatchScope(Lane.KEYWORD, 1, 1, BitSet.valueOf(new long[] {1}));
-        try (WorkerPool pool = new WorkerPool(1, 1, _ -> workerNiceValue.run())) {
+        try (WorkerPool pool = new WorkerPool(1, 1, (_, _) -> workerNiceValue.run())) {
             pool.submitCalls(
                     List.of(new Call(scope, ReaderRequest.getDefaultInstance(), Deadline.startNow(30_000), _ -> {})));
             assertThat(workerNiceValue.get(1, TimeUnit.MINUTES)).isEqualTo(readNiceValue());

@@ -2,90 +2,185 @@ package io.tidemark.index.keyword;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.TextFields;
+import io.tidemark.api.proto.Statistics;
 import io.tidemark.index.keyword.block.BlockSnapshot;
 import io.tidemark.index.keyword.block.BlockTerms;
+import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.keyword.segment.FieldViews;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Looks up a query's terms in all blocks. Each step runs for many blocks before the next one, so that their cache misses
- * overlap.
- */
+/** Looks up and counts the distinct terms of several queries in all blocks of a collection. Not thread-safe. */
 final class TermLookup {
     /** The lines that this many lookups load stay in the L2 cache from one step to the next. */
-    private static final int LOOKUPS_PER_BATCH = 256;
+    private static final int LOOKUPS_PER_STEP = 256;
+    // The objects, bitmaps and frequent postings of a slice of blocks stay in the L2 cache from one query to the next.
+    private static final int MAX_SLICE_BLOCK_COUNT = 24;
+    private static final int MAX_SLICE_ROW_COUNT = 1 << 16;
 
-    private TermLookup() {}
+    final long collectionId;
+    /** Those that have searched rows, large ones first. */
+    private final List<SearchedBlock> blocks = new ArrayList<>();
 
-    /**
-     * Returns the collection's blocks that have searched rows, or their views of {@code fieldMask}.
-     *
-     * @param counter receives each block while its postings are in the CPU cache
-     */
-    static List<BlockTerms> findTerms(
-            List<PartitionSources<KeywordIndex>> partitions,
-            long collectionId,
-            long snapshotTs,
-            List<ByteString> terms,
-            int fieldMask,
-            @Nullable StatisticsCounter counter) {
+    private final Map<ByteString, Integer> termIndexes = new LinkedHashMap<>();
+    private long rowCount;
+    private long documentCount;
+    private long totalLength;
+    private long[] documentFrequencies = {};
+
+    private static final class SearchedBlock {
+        private static final @Nullable Postings[] NO_POSTINGS = {};
+
+        final BlockSnapshot snapshot;
+        final IntFunction<ByteString> textReader;
+        final int sizeClass;
+
+        @Nullable
+        Postings[] postings = NO_POSTINGS;
+
+        SearchedBlock(BlockSnapshot snapshot, IntFunction<ByteString> textReader) {
+            this.snapshot = snapshot;
+            this.textReader = textReader;
+            sizeClass = Integer.numberOfLeadingZeros(snapshot.rowCount);
+        }
+    }
+
+    /** Captures the collection's blocks, or their views of {@code fieldMask}. */
+    TermLookup(List<PartitionSources<KeywordIndex>> partitions, long collectionId, long snapshotTs, int fieldMask) {
+        this.collectionId = collectionId;
         if (fieldMask != TextFields.ALL_FIELDS) {
             FieldViews.recordSearch(collectionId, fieldMask);
         }
-        List<BlockSnapshot> snapshots = new ArrayList<>();
-        List<IntFunction<ByteString>> textReaders = new ArrayList<>();
         for (PartitionSources<KeywordIndex> partition : partitions) {
             for (Source<KeywordIndex> source : partition.sources()) {
                 for (BlockSnapshot snapshot : source.index().captureBlocks(collectionId, snapshotTs)) {
-                    if (snapshot.rowCount == 0) {
-                        continue;
-                    }
-                    if (fieldMask == TextFields.ALL_FIELDS) {
-                        snapshots.add(snapshot);
-                        textReaders.add(source.textReader());
-                    } else {
-                        snapshots.add(snapshot.selectFields(fieldMask));
-                        textReaders.add(row ->
-                                TextFields.selectFields(source.textReader().apply(row), fieldMask));
+                    if (snapshot.rowCount > 0) {
+                        addBlock(snapshot, source.textReader(), fieldMask);
                     }
                 }
             }
         }
-        TermBatch keys = TermBatch.copyOf(terms);
+        blocks.sort(Comparator.comparingInt(block -> block.sizeClass));
+    }
+
+    private void addBlock(BlockSnapshot snapshot, IntFunction<ByteString> textReader, int fieldMask) {
+        rowCount += snapshot.rowCount;
+        blocks.add(
+                fieldMask == TextFields.ALL_FIELDS
+                        ? new SearchedBlock(snapshot, textReader)
+                        : new SearchedBlock(
+                                snapshot.selectFields(fieldMask),
+                                row -> TextFields.selectFields(textReader.apply(row), fieldMask)));
+    }
+
+    /** Precedes {@link #findTerms}. Returns the index of each term. */
+    int[] addTerms(List<ByteString> terms) {
+        int[] indexes = new int[terms.size()];
+        for (int i = 0; i < indexes.length; i++) {
+            indexes[i] = termIndexes.computeIfAbsent(terms.get(i), _ -> termIndexes.size());
+        }
+        return indexes;
+    }
+
+    /** With few terms, each step runs for many blocks before the next one, so that their cache misses overlap. */
+    void findTerms(boolean countsDocuments) {
+        TermBatch keys = TermBatch.copyOf(termIndexes.keySet());
+        documentFrequencies = new long[keys.count];
+        int stepSize = 1 + LOOKUPS_PER_STEP / Math.max(1, keys.count);
+        for (int start = 0; start < blocks.size(); start += stepSize) {
+            int end = Math.min(blocks.size(), start + stepSize);
+            prefetchBlocks(start, end, keys);
+            for (int i = start; i < end; i++) {
+                SearchedBlock block = blocks.get(i);
+                block.postings = block.snapshot.block.findTerms(keys, block.snapshot.ranges);
+                if (countsDocuments) {
+                    countDocuments(block.snapshot, block.postings);
+                }
+            }
+        }
+    }
+
+    private void prefetchBlocks(int start, int end, TermBatch keys) {
         Prefetcher prefetcher = Prefetcher.getForThread();
-        List<BlockTerms> blocks = new ArrayList<>(snapshots.size());
-        int batchSize = 1 + LOOKUPS_PER_BATCH / Math.max(1, keys.count);
-        for (int start = 0; start < snapshots.size(); start += batchSize) {
-            int end = Math.min(snapshots.size(), start + batchSize);
-            for (int step = 0; step < BlockSnapshot.PREFETCH_STEP_COUNT; step++) {
-                int checksum = 0;
-                for (int i = start; i < end; i++) {
-                    checksum += snapshots.get(i).prefetchFields(step);
-                }
-                prefetcher.keepResult(checksum);
-            }
+        for (int step = 0; step < BlockSnapshot.PREFETCH_STEP_COUNT; step++) {
+            int checksum = 0;
             for (int i = start; i < end; i++) {
-                snapshots.get(i).block.prefetchSlots(keys, prefetcher);
+                checksum += blocks.get(i).snapshot.prefetchFields(step);
             }
-            prefetcher.loadLines();
-            for (int i = start; i < end; i++) {
-                snapshots.get(i).block.prefetchTerms(keys, prefetcher);
-            }
-            prefetcher.loadLines();
-            for (int i = start; i < end; i++) {
-                blocks.add(BlockTerms.findTerms(snapshots.get(i), keys, textReaders.get(i)));
-                if (counter != null) {
-                    counter.addBlock(blocks.getLast());
-                }
-            }
+            prefetcher.keepResult(checksum);
         }
-        return blocks;
+        for (int i = start; i < end; i++) {
+            blocks.get(i).snapshot.block.prefetchSlots(keys, prefetcher);
+        }
+        prefetcher.loadLines();
+    }
+
+    private void countDocuments(BlockSnapshot snapshot, @Nullable Postings[] postings) {
+        documentCount += snapshot.countDocuments();
+        totalLength += snapshot.sumLengths();
+        for (int term = 0; term < postings.length; term++) {
+            Postings termPostings = postings[term];
+            documentFrequencies[term] += termPostings == null ? 0 : snapshot.countDocuments(termPostings);
+        }
+    }
+
+    /** Requires that {@link #findTerms} has counted the documents. */
+    Statistics getStatistics(int[] terms) {
+        Statistics.Builder statistics =
+                Statistics.newBuilder().setDocumentCount(documentCount).setTotalLength(totalLength);
+        for (int term : terms) {
+            statistics.addDocumentFrequencies(documentFrequencies[term]);
+        }
+        return statistics.build();
+    }
+
+    int getBlockCount() {
+        return blocks.size();
+    }
+
+    /** Returns the number of searched rows in all blocks. */
+    long getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the end of the blocks from {@code start} that all queries scan before the next ones. */
+    int findSliceEnd(int start) {
+        int end = start;
+        for (long sliceRowCount = 0;
+                end < Math.min(blocks.size(), start + MAX_SLICE_BLOCK_COUNT) && sliceRowCount < MAX_SLICE_ROW_COUNT;
+                end++) {
+            sliceRowCount += blocks.get(end).snapshot.rowCount;
+        }
+        return end;
+    }
+
+    /** Returns the blocks with the postings of {@code terms}, in a list that creates an element at each access. */
+    List<BlockTerms> viewBlocks(int[] terms) {
+        return new AbstractList<>() {
+            @Override
+            public BlockTerms get(int index) {
+                SearchedBlock block = blocks.get(index);
+                @Nullable Postings[] postings = new Postings[terms.length];
+                for (int i = 0; i < terms.length; i++) {
+                    postings[i] = block.postings[terms[i]];
+                }
+                return new BlockTerms(block.snapshot, postings, block.textReader);
+            }
+
+            @Override
+            public int size() {
+                return blocks.size();
+            }
+        };
     }
 }

@@ -79,9 +79,6 @@ public abstract class Block {
     /** Starts to load the dictionary slots of {@code keys} into the CPU cache. */
     public abstract void prefetchSlots(TermBatch keys, Prefetcher prefetcher);
 
-    /** Follows {@link #prefetchSlots}, and starts to load what the slots refer to. */
-    public abstract void prefetchTerms(TermBatch keys, Prefetcher prefetcher);
-
     /** Returns the postings of each key in the searched {@code ranges}, or null if it has none. */
     public abstract @Nullable Postings[] findTerms(TermBatch keys, LengthRange[] ranges);
 

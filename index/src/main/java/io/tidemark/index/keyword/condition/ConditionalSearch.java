@@ -116,7 +116,12 @@ public final class ConditionalSearch {
                 scannedBlocks.add(new QueryBlock(block.terms, block.filter, new MatchSelection(block)));
             }
         }
-        TopHits topHits = new QueryScan(scannedBlocks, scorer, request, isAbandoned).findTopHits();
+        long rowCount = scannedBlocks.stream()
+                .mapToLong(block -> block.selectedRowCount)
+                .sum();
+        TopHits topHits = new QueryScan(
+                        scannedBlocks, rowCount, scorer, request, QueryScan.Output.TOP_HITS, isAbandoned)
+                .findTopHits();
         for (boolean hasPrefix : new boolean[] {true, false}) {
             for (BlockMatches block : blocks) {
                 offerRowsWithoutTerms(block, hasPrefix, request, topHits);

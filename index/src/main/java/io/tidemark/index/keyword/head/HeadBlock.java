@@ -277,11 +277,6 @@ public final class HeadBlock extends Block {
     }
 
     @Override
-    public void prefetchTerms(TermBatch keys, Prefetcher prefetcher) {
-        // The slots can be followed only under the monitor, which findTerms takes.
-    }
-
-    @Override
     public synchronized @Nullable Postings[] findTerms(TermBatch keys, LengthRange[] ranges) {
         slices.invertRows(vectors, rowCount, dictionary.getTermCount());
         dictionary.findTerms(keys);

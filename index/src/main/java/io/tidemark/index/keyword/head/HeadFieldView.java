@@ -123,9 +123,6 @@ final class HeadFieldView extends Block {
     }
 
     @Override
-    public void prefetchTerms(TermBatch keys, Prefetcher prefetcher) {}
-
-    @Override
     public @Nullable Postings[] findTerms(TermBatch keys, LengthRange[] ranges) {
         @Nullable Postings[] postings = new Postings[keys.count];
         for (int term = 0; term < keys.count; term++) {

@@ -19,7 +19,7 @@ public final class UncheckedMemory {
     private UncheckedMemory() {}
 
     /** Throws unless {@code data}, which is native, has {@code byteCount} bytes from {@code offset}. */
-    static long getAddress(MemorySegment data, long offset, long byteCount) {
+    public static long getAddress(MemorySegment data, long offset, long byteCount) {
         return data.address() + Objects.checkFromIndexSize(offset, byteCount, data.byteSize());
     }
 
@@ -28,7 +28,7 @@ public final class UncheckedMemory {
         return address & (-1L >>> 2);
     }
 
-    static byte readByte(long address) {
+    public static byte readByte(long address) {
         return ALL.get(ValueLayout.JAVA_BYTE, toOffset(address));
     }
 

@@ -16,17 +16,17 @@ public final class BlockFilter {
     private final CompiledFilter filter;
 
     /** Null in a head. */
-    private final @Nullable LaneFilter laneFilter;
+    private final @Nullable RowOrder order;
 
-    /** A head's matches are found on first use, because it often has no candidate. */
+    // Both are created on first use, because a small block often has no candidate.
+    private @Nullable LaneFilter laneFilter;
     private @Nullable RowMatches matches;
 
-    private BlockFilter(Block block, long collectionId, CompiledFilter filter) {
+    public BlockFilter(Block block, long collectionId, CompiledFilter filter) {
         this.block = block;
         this.collectionId = collectionId;
         this.filter = filter;
-        RowOrder order = block.getRowOrder();
-        laneFilter = order == null ? null : getMatches().toLaneFilter(order);
+        order = block.getRowOrder();
     }
 
     /** Returns null if the request has no filter. */
@@ -43,25 +43,32 @@ public final class BlockFilter {
         return matches;
     }
 
-    /** Returns true only if no row matches. */
-    public boolean isEmpty() {
-        return laneFilter != null && getMatches().estimateRowCount() == 0;
+    private LaneFilter getLaneFilter(RowOrder rowOrder) {
+        if (laneFilter == null) {
+            laneFilter = getMatches().toLaneFilter(rowOrder);
+        }
+        return laneFilter;
     }
 
-    /** Returns 0 for a head, whose share is unknown. */
+    /** Returns true only if no row matches. */
+    public boolean isEmpty() {
+        return estimateShare() == 0;
+    }
+
+    /** Returns 1 for a head, whose share is unknown. */
     double estimateShare() {
-        return laneFilter == null ? 0 : (double) getMatches().estimateRowCount() / block.getRowCount();
+        return order == null ? 1 : (double) getMatches().estimateRowCount() / block.getRowCount();
     }
 
     /** Returns the matching rows if they are cached, or cheaper than {@code expectedTestCount} tests of candidates. */
     public @Nullable PositionSet findRows(long expectedTestCount) {
-        return laneFilter == null ? null : laneFilter.findPositions(expectedTestCount);
+        return order == null ? null : getLaneFilter(order).findPositions(expectedTestCount);
     }
 
     /** Sets bit {@code i} of the result if candidate {@code i} matches. */
     long testCandidates(CandidateBatch batch) {
-        if (laneFilter != null) {
-            return laneFilter.testPositions(batch.rows, 0, batch.count);
+        if (order != null) {
+            return getLaneFilter(order).testPositions(batch.rows, 0, batch.count);
         }
         block.readRows(batch.rows, 0, batch.count, batch.sourceRows, batch.values);
         return getMatches().testRows(batch.sourceRows, 0, batch.count);

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryBlock {
     private static final long[] NO_WORDS = {};
+    /** Binding a filter to a block costs as much as refining this many candidates, which may leave none to test. */
+    private static final int MIN_PLANNED_CANDIDATE_COUNT = 64;
+    /** Even under a selective filter, the threshold leaves about one candidate in this many rows, or fewer. */
+    private static final int ROWS_PER_CANDIDATE = 16;
 
     final BlockTerms terms;
     final Block block;
@@ -27,13 +31,10 @@ public final class QueryBlock {
     private final boolean masksHiddenRows;
 
     /** The estimated share of the rows that the mask has. */
-    double maskShare = 1;
+    double maskShare;
 
-    /**
-     * The estimated number of rows that can be hits. A filtered head counts as 0: it is scanned late, and expecting too many
-     * matches in it would make the predicted threshold too high.
-     */
-    final double eligibleRowCount;
+    /** The number of searched rows, or of selected ones if there is a selection. */
+    public final int selectedRowCount;
 
     private final long @Nullable [] selectedWords;
     private @Nullable PositionSet filterRows;
@@ -48,21 +49,29 @@ public final class QueryBlock {
         masksHiddenRows = selection == null && terms.snapshot().hasHiddenWords();
         prefixRows = selection == null ? null : selection.getPrefixRows();
         selectedWords = selection == null ? null : selection.getRows().getBits();
-        if (selection != null) {
-            maskShare = (double) selection.getRows().cardinality() / terms.getRowCount();
-        }
-        eligibleRowCount = terms.getRowCount() * maskShare * (filter == null ? 1 : filter.estimateShare());
+        selectedRowCount =
+                selection == null ? terms.getRowCount() : selection.getRows().cardinality();
+        maskShare = selection == null ? 1 : (double) selectedRowCount / terms.getRowCount();
     }
 
-    /** Adds the filter's rows to the mask if that is cheaper than testing candidates until {@code hitCount} of them match. */
-    void planFilter(double hitCount) {
+    /**
+     * Adds the filter's rows to the mask if that is cheaper than testing candidates until {@code hitCount} of them match. Returns
+     * false only if no row matches.
+     */
+    boolean planFilter(double hitCount) {
         BlockFilter filter = untestedFilter;
         if (filter == null) {
-            return;
+            return true;
         }
         long postingCount = 0;
         for (Postings postings : terms.postings()) {
             postingCount += postings == null ? 0 : postings.getRowCount();
+        }
+        if (Math.min(postingCount, terms.getRowCount() / ROWS_PER_CANDIDATE) < MIN_PLANNED_CANDIDATE_COUNT) {
+            return true;
+        }
+        if (filter.isEmpty()) {
+            return false;
         }
         double maxTestCount = Math.min((double) postingCount, maskShare * terms.getRowCount());
         PositionSet rows = filter.findRows((long) Math.min(maxTestCount, hitCount / filter.estimateShare()));
@@ -71,6 +80,7 @@ public final class QueryBlock {
             untestedFilter = null;
             maskShare *= (double) rows.getMemberCount() / terms.getRowCount();
         }
+        return true;
     }
 
     /** Returns the mask's bits for the 64 rows of the range from offset {@code 64 * wordIndex}. */

@@ -22,68 +22,110 @@ public final class QueryScan {
 
     private static final int SHORT_QUERY_TERM_COUNT = 3;
 
+    /** The started blocks can have this many times their share of a filter's rows, as with a range of times. */
+    private static final double MAX_FILTER_SKEW = 1.2;
+
     private final List<QueryBlock> blocks;
+    private final long totalRowCount;
     private final Bm25 bm25;
     private final KeywordRequest request;
     private final BooleanSupplier isAbandoned;
+    private final int[] tierOrder;
+    private final Pass firstPass;
 
-    /** Sorts {@code blocks}, large ones first. */
-    public QueryScan(List<QueryBlock> blocks, Bm25 bm25, KeywordRequest request, BooleanSupplier isAbandoned) {
+    /** Selects {@link #findTopHits} or {@link #findCandidates}. */
+    public enum Output {
+        TOP_HITS,
+        CANDIDATES
+    }
+
+    /**
+     * @param blocks large ones first
+     * @param totalRowCount the sum of their {@link QueryBlock#selectedRowCount}
+     */
+    public QueryScan(
+            List<QueryBlock> blocks,
+            long totalRowCount,
+            Bm25 bm25,
+            KeywordRequest request,
+            Output output,
+            BooleanSupplier isAbandoned) {
         this.blocks = blocks;
+        this.totalRowCount = totalRowCount;
         this.bm25 = bm25;
         this.request = request;
         this.isAbandoned = isAbandoned;
-        blocks.sort((left, right) -> Integer.numberOfLeadingZeros(left.terms.getRowCount())
-                - Integer.numberOfLeadingZeros(right.terms.getRowCount()));
+        tierOrder = TierOrder.sortTiers(blocks, bm25);
+        ScoredRowSink sink = output == Output.TOP_HITS
+                ? new TopHitSink(request)
+                : new SignatureSink(bm25.getTermCount(), request.getFloor(), request.getHitCount());
+        firstPass = new Pass(sink, new ThresholdEstimator(sink.getDepth(), bm25.computeMaxScore()), 0);
+    }
+
+    /** Scans the remaining blocks before {@code endBlock}. The thread may run other scans between two calls. */
+    public void scanBlocks(int endBlock) {
+        firstPass.scanBlocks(endBlock);
     }
 
     /** Returns the best of the blocks' rows that have a query term. */
     public TopHits findTopHits() {
-        TopHitSink firstPass = new TopHitSink(request);
-        float threshold = scanBlocks(firstPass, createEstimator(firstPass), 0);
-        if (threshold == 0 || threshold <= firstPass.getMinimumScore()) {
-            return firstPass.topHits;
+        float threshold = firstPass.finishPass();
+        TopHitSink sink = (TopHitSink) firstPass.sink;
+        if (threshold == 0 || threshold <= sink.getMinimumScore()) {
+            return sink.topHits;
         }
         // The prediction was too high, but the k-th score that was found is a true lower bound.
-        TopHitSink secondPass = new TopHitSink(request);
-        scanBlocks(secondPass, null, firstPass.getMinimumScore());
-        return secondPass.topHits;
+        TopHitSink secondSink = new TopHitSink(request);
+        var _ = new Pass(secondSink, null, sink.getMinimumScore()).finishPass();
+        return secondSink.topHits;
     }
 
     /** As {@link #findTopHits}, for a request with a floor. A predicted threshold that is too high only raises that floor. */
     public Candidates findCandidates() {
-        SignatureSink sink = new SignatureSink(bm25.getTermCount(), request.getFloor(), request.getHitCount());
-        return sink.toCandidates(scanBlocks(sink, createEstimator(sink), 0));
+        return ((SignatureSink) firstPass.sink).toCandidates(firstPass.finishPass());
     }
 
-    private ThresholdEstimator createEstimator(ScoredRowSink sink) {
-        return new ThresholdEstimator(sink.getDepth(), bm25.computeMaxScore());
-    }
+    /** One visit of all blocks. */
+    private final class Pass {
+        final ScoredRowSink sink;
+        private final @Nullable ThresholdEstimator estimator;
+        private final ScanBuffers buffers = ScanBuffers.getForThread();
+        private final CandidateCollector collector;
+        private final RangeScanner scanner;
+        private int nextBlock;
+        private long startedRowCount;
 
-    /** Returns the score below which rows may have been skipped. */
-    private float scanBlocks(ScoredRowSink sink, @Nullable ThresholdEstimator estimator, float knownThreshold) {
-        double totalRowCount = 0;
-        for (QueryBlock block : blocks) {
-            totalRowCount += block.eligibleRowCount;
+        Pass(ScoredRowSink sink, @Nullable ThresholdEstimator estimator, float knownThreshold) {
+            this.sink = sink;
+            this.estimator = estimator;
+            collector = new CandidateCollector(bm25, request, sink, buffers.scoredRows, estimator, knownThreshold);
+            scanner = new RangeScanner(bm25, tierOrder, buffers, collector);
         }
-        ScanBuffers buffers = ScanBuffers.acquireBuffers();
-        CandidateCollector collector =
-                new CandidateCollector(bm25, request, sink, buffers.scoredRows, estimator, knownThreshold);
-        RangeScanner scanner = new RangeScanner(bm25, TierOrder.sortTiers(blocks, bm25), buffers, collector);
-        double startedRowCount = 0;
-        for (QueryBlock block : blocks) {
-            // The ranges of a block are no random sample, so all of it counts from its start.
-            startedRowCount += block.eligibleRowCount;
-            if (estimator != null && totalRowCount > 0) {
-                estimator.setStartedShare(startedRowCount / totalRowCount);
+
+        void scanBlocks(int endBlock) {
+            buffers.acquireSums();
+            while (nextBlock < endBlock) {
+                QueryBlock block = blocks.get(nextBlock++);
+                // The ranges of a block are no random sample, so all of it counts from its start.
+                startedRowCount += block.selectedRowCount;
+                double hitCount = (double) request.getHitCount() * block.selectedRowCount / totalRowCount;
+                if (block.terms.hasPostings() && block.planFilter(CANDIDATES_PER_HIT * hitCount)) {
+                    if (estimator != null) {
+                        estimator.setStartedShare(
+                                (request.hasFilter() ? MAX_FILTER_SKEW : 1) * startedRowCount / totalRowCount);
+                    }
+                    scanBlock(block, scanner);
+                }
             }
-            block.planFilter(
-                    CANDIDATES_PER_HIT * request.getHitCount() * block.eligibleRowCount / Math.max(1, totalRowCount));
-            scanBlock(block, scanner);
+            buffers.releaseSums();
         }
-        collector.scoreCandidates();
-        buffers.releaseBuffers();
-        return collector.getThreshold();
+
+        /** Returns the score below which rows may have been skipped. */
+        float finishPass() {
+            scanBlocks(blocks.size());
+            collector.scoreCandidates();
+            return collector.getThreshold();
+        }
     }
 
     /** Starts at the length where the threshold probably rises fastest, continues upwards, and then downwards. */

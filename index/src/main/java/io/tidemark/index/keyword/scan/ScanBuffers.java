@@ -28,18 +28,20 @@ final class ScanBuffers {
 
     private boolean isAcquired;
 
-    /** Returns the calling thread's buffers, even if a scan that threw has not released them. */
-    static ScanBuffers acquireBuffers() {
-        ScanBuffers buffers = BUFFERS.get();
-        if (buffers.isAcquired) {
-            Arrays.fill(buffers.sums, 0);
+    static ScanBuffers getForThread() {
+        return BUFFERS.get();
+    }
+
+    /** Clears the sums if a scan that threw has not released them. */
+    void acquireSums() {
+        if (isAcquired) {
+            Arrays.fill(sums, 0);
         }
-        buffers.isAcquired = true;
-        return buffers;
+        isAcquired = true;
     }
 
     /** Declares that the scan has left the sums at 0. */
-    void releaseBuffers() {
+    void releaseSums() {
         isAcquired = false;
     }
 }

@@ -164,11 +164,6 @@ public final class SegmentBlock extends Block {
     }
 
     @Override
-    public void prefetchTerms(TermBatch keys, Prefetcher prefetcher) {
-        dictionary.prefetchRecords(keys, prefetcher);
-    }
-
-    @Override
     public @Nullable Postings[] findTerms(TermBatch keys, LengthRange[] searchedRanges) {
         return dictionary.findTerms(keys);
     }

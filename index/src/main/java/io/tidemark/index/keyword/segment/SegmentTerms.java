@@ -17,8 +17,6 @@ sealed interface SegmentTerms permits TermDictionary, FieldViewTerms {
 
     default void prefetchSlots(TermBatch keys, Prefetcher prefetcher) {}
 
-    default void prefetchRecords(TermBatch keys, Prefetcher prefetcher) {}
-
     @Nullable
     Postings[] findTerms(TermBatch keys);
 

@@ -12,6 +12,7 @@ import io.tidemark.index.keyword.postings.MappedPostings;
 import io.tidemark.index.keyword.postings.PostingBuffer;
 import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.keyword.postings.ShortList;
+import io.tidemark.index.keyword.postings.UncheckedMemory;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.keyword.term.TermWords;
 import io.tidemark.index.memory.Prefetcher;
@@ -49,6 +50,11 @@ final class TermDictionary implements SegmentTerms {
     private final long samplesOffset;
     private final int slotCount;
     private final int offsetBits;
+    private final int slotBytes;
+    private final long slotMask;
+    /** Only for prefetching, because the memory need not be loaded. */
+    private final long slotsAddress;
+
     private final int rowCount;
 
     TermDictionary(MemorySegment data, BlockFooter footer, LengthRange[] ranges, long hashSeed) {
@@ -62,6 +68,10 @@ final class TermDictionary implements SegmentTerms {
         slotCount = footer.slotCount();
         Objects.checkFromToIndex(recordsOffset, slotsOffset, data.byteSize());
         offsetBits = SlotFormat.computeOffsetBits(slotsOffset - recordsOffset);
+        slotBytes = SlotFormat.computeSlotBytes(offsetBits);
+        slotMask = SlotFormat.maskSlot(-1L, offsetBits);
+        slotsAddress = UncheckedMemory.getAddress(
+                data, slotsOffset, slotBytes * Integer.toUnsignedLong(slotCount) + Prefetcher.LINE_BYTES);
         rowCount = ranges[ranges.length - 1].getEndRow();
     }
 
@@ -72,32 +82,40 @@ final class TermDictionary implements SegmentTerms {
 
     @Override
     public void prefetchSlots(TermBatch keys, Prefetcher prefetcher) {
-        int slotBytes = SlotFormat.computeSlotBytes(offsetBits);
+        int[] hashes = keys.getHashes(hashSeed);
+        int checksum = 0;
         for (int term = 0; term < keys.count; term++) {
-            long offset = slotsOffset
-                    + (long) slotBytes * TermBatch.getFirstSlot(keys.computeHash(term, hashSeed), slotCount);
+            long slotAddress = slotsAddress + (long) slotBytes * TermBatch.getFirstSlot(hashes[term], slotCount);
             // Most probe sequences end within four slots.
-            prefetcher.addLine(data, offset);
-            prefetcher.addLine(data, offset + 2 * Long.BYTES);
+            checksum += UncheckedMemory.readByte(slotAddress) + UncheckedMemory.readByte(slotAddress + 2 * Long.BYTES);
         }
+        prefetcher.keepResult(checksum);
     }
 
-    @Override
-    public void prefetchRecords(TermBatch keys, Prefetcher prefetcher) {
-        for (int term = 0; term < keys.count; term++) {
-            long record = findRecord(keys, term, /* comparesBytes= */ false);
-            if (record >= 0) {
-                prefetcher.addLine(data, record);
-                prefetcher.addLine(data, record + Prefetcher.LINE_BYTES);
-            }
-        }
-    }
-
+    /** Each of the three loops overlaps the cache misses of all terms. */
     @Override
     public @Nullable Postings[] findTerms(TermBatch keys) {
-        @Nullable Postings[] postings = new Postings[keys.count];
+        int[] hashes = keys.getHashes(hashSeed);
+        int[] foundTerms = keys.ordinals;
+        long[] records = keys.recordOffsets;
+        int foundCount = 0;
         for (int term = 0; term < keys.count; term++) {
-            long record = findRecord(keys, term, /* comparesBytes= */ true);
+            long record = findRecord(hashes[term], null, term);
+            foundTerms[foundCount] = term;
+            records[foundCount] = record;
+            foundCount += (int) (~record >>> 63);
+        }
+        int checksum = 0;
+        for (int i = 0; i < foundCount; i++) {
+            long address = slotsAddress + Math.min(0, records[i] - slotsOffset);
+            checksum +=
+                    UncheckedMemory.readByte(address) + UncheckedMemory.readByte(address + Prefetcher.LINE_BYTES - 1);
+        }
+        keys.prefetchResult = checksum;
+        @Nullable Postings[] postings = new Postings[keys.count];
+        for (int i = 0; i < foundCount; i++) {
+            int term = foundTerms[i];
+            long record = hasTerm(records[i], keys, term) ? records[i] : findRecord(hashes[term], keys, term);
             if (record >= 0) {
                 long offset = record + countNumberBytes(keys.byteCounts[term]) + keys.byteCounts[term];
                 long header = readNumber(offset);
@@ -109,19 +127,17 @@ final class TermDictionary implements SegmentTerms {
         return postings;
     }
 
-    /** Returns the offset of the term's record, or -1. Without {@code comparesBytes}, it can be that of another term. */
-    private long findRecord(TermBatch keys, int term, boolean comparesBytes) {
-        int hash = keys.computeHash(term, hashSeed);
-        long tag = SlotFormat.createTag(hash, offsetBits);
+    /** Returns the offset of the term's record, or -1. Without {@code keys}, it can be that of another term. */
+    private long findRecord(int hash, @Nullable TermBatch keys, int term) {
+        long tag = ((long) hash << offsetBits) & slotMask;
         int slot = TermBatch.getFirstSlot(hash, slotCount);
-        int slotBytes = SlotFormat.computeSlotBytes(offsetBits);
         for (int remaining = slotCount; remaining > 0; remaining--) {
-            long value = SlotFormat.maskSlot(readWord(slotsOffset + (long) slot * slotBytes), offsetBits);
+            long value = readWord(slotsOffset + (long) slot * slotBytes) & slotMask;
             if (value == 0) {
                 break;
             }
             long record = recordsOffset + (value ^ tag) - 1;
-            if ((value ^ tag) >>> offsetBits == 0 && (!comparesBytes || hasTerm(record, keys, term))) {
+            if ((value ^ tag) >>> offsetBits == 0 && (keys == null || hasTerm(record, keys, term))) {
                 return record;
             }
             slot = TermBatch.getNextSlot(slot, slotCount);

@@ -31,7 +31,14 @@ public final class TermBatch {
 
     public int count;
     /** Stored so that the compiler cannot remove the loads. */
-    int prefetchResult;
+    public int prefetchResult;
+    /** Scratch memory for a lookup in a segment. */
+    public final long[] recordOffsets;
+
+    // The last result of getHashes. The files of one indexer share a seed.
+    private final int[] seededHashes;
+    private long hashSeed;
+    private int seededHashCount;
 
     /** The further words of the terms that have more than one. */
     private long[] tails = {};
@@ -44,6 +51,8 @@ public final class TermBatch {
         byteCounts = new int[capacity];
         hashes = new int[capacity];
         ordinals = new int[capacity];
+        recordOffsets = new long[capacity];
+        seededHashes = new int[capacity];
         tailStarts = new int[capacity];
     }
 
@@ -70,6 +79,7 @@ public final class TermBatch {
     public void clear() {
         count = 0;
         tailsEnd = 0;
+        seededHashCount = 0;
     }
 
     public void addTerm(byte[] buffer, int offset, int length) {
@@ -108,6 +118,19 @@ public final class TermBatch {
         byteCounts[count] = byteCount;
         hashes[count] = computeHash(count, PROCESS_HASH_SEED);
         count++;
+    }
+
+    /** Returns the {@link #computeHash} of each term, in a read-only array that the next call reuses. */
+    public int[] getHashes(long seed) {
+        if (seed == PROCESS_HASH_SEED) {
+            return hashes;
+        }
+        for (int term = seed == hashSeed ? seededHashCount : 0; term < count; term++) {
+            seededHashes[term] = computeHash(term, seed);
+        }
+        hashSeed = seed;
+        seededHashCount = count;
+        return seededHashes;
     }
 
     /** Part of the segment format. */

@@ -29,16 +29,16 @@ public final class VectorSearch {
 
     /** As {@link #searchBatch(List)}, and may use the threads of {@code runner}. */
     public static List<Hits> searchBatch(List<VectorQuery> queries, TaskRunner runner) {
-        return searchBatch(queries, MIN_LIST_DOCUMENT_COUNT);
+        return searchBatch(queries, MIN_LIST_DOCUMENT_COUNT, runner);
     }
 
     /** @param minListDocumentCount a partition with this many of the collection's live documents uses lists */
-    static List<Hits> searchBatch(List<VectorQuery> queries, int minListDocumentCount) {
+    static List<Hits> searchBatch(List<VectorQuery> queries, int minListDocumentCount, TaskRunner runner) {
         if (queries.size() > MAX_BATCH_SIZE) {
             throw new IllegalArgumentException(
                     "queries has " + queries.size() + " elements; the limit is " + MAX_BATCH_SIZE);
         }
-        BatchSearch batch = new BatchSearch(minListDocumentCount);
+        BatchSearch batch = new BatchSearch(minListDocumentCount, runner);
         for (VectorQuery query : queries) {
             batch.addQuery(query.partitions(), query.collectionId(), query.snapshotTs(), query.request());
         }

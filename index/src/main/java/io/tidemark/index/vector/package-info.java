@@ -8,7 +8,7 @@
  * snapshot. Segment layout, batch, k, cursor and CPU change the cost and never the result, so all replicas return the same
  * pages.
  *
- * <p>One thread appends to a head. Searches take no locks and run on the calling thread.
+ * <p>One thread appends to a head. A search runs on the calling thread and on those that it is lent.
  */
 @NullMarked
 package io.tidemark.index.vector;

@@ -5,6 +5,7 @@ import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.spi.PartitionSources;
+import io.tidemark.index.work.TaskRunner;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -38,7 +39,8 @@ final class Searches {
         return queries.stream()
                 .map(query -> withPartitions(query, layout))
                 .gather(Gatherers.windowFixed(batchSize))
-                .flatMap(batch -> VectorSearch.searchBatch(batch, /* minListDocumentCount= */ 0).stream())
+                .flatMap(batch ->
+                        VectorSearch.searchBatch(batch, /* minListDocumentCount= */ 0, TaskRunner.SERIAL).stream())
                 .toList();
     }
 

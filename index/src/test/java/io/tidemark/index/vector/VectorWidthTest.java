@@ -42,7 +42,8 @@ final class VectorWidthTest {
             PostingKernelsTest.class,
             SumKernelsTest.class,
             RangeKernelsTest.class,
-            VectorKernelsTest.class);
+            VectorKernelsTest.class,
+            BatchSplitTest.class);
 
     @Test
     void filesAndHitsMatchRecordedChecksumAtEveryWidth() throws IOException, InterruptedException {

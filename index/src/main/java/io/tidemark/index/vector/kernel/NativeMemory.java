@@ -33,6 +33,10 @@ public final class NativeMemory {
         return ALL.get(Columns.LONG, address & ADDRESS_MASK);
     }
 
+    public static void setByte(long address, byte value) {
+        ALL.set(ValueLayout.JAVA_BYTE, address & ADDRESS_MASK, value);
+    }
+
     public static byte getByte(long address) {
         return ALL.get(ValueLayout.JAVA_BYTE, address & ADDRESS_MASK);
     }

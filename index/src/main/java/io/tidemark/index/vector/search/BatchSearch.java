@@ -5,105 +5,149 @@ import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.spi.Rows;
+import io.tidemark.index.vector.search.ScoringTask.Visit;
 import io.tidemark.index.vector.store.TableFinder;
+import io.tidemark.index.work.TaskRunner;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Runs the queries of a batch one partition at a time. They take turns on each window of a table, so only the first misses the cache. */
+/**
+ * Runs the queries of a batch in <em>stages</em> of one or more partitions. A stage alternates between scoring, which is split over threads
+ * by query, and scanning, which is split by rows.
+ */
 public final class BatchSearch {
+    /** With several threads, a stage takes partitions until it has this many visits. One thread keeps each partition in its cache instead. */
+    private static final int STAGE_VISIT_COUNT = 1024;
+
+    private static final int TASKS_PER_THREAD = 4;
+
+    /** A task that scores fewer rows would not repay waking a thread. */
+    private static final int MIN_TASK_ROW_COUNT = 8192;
+
     private final int minListDocumentCount;
-    private final Workspace workspace = Workspace.getForThread();
-    private final ScoredLevels scoredRows = new ScoredLevels(0);
+    private final TaskRunner runner;
     private final List<QuerySearch> queries = new ArrayList<>();
     /** By the rows of a partition's largest source, which identify the partition at most snapshots. */
-    private final Map<Rows, List<Visit>> visitsByPartition = new LinkedHashMap<>();
+    private final Map<Rows, Partition> partitions = new LinkedHashMap<>();
 
-    private record Visit(QuerySearch query, PartitionView partition) {}
+    private record Partition(List<Visit> visits, Map<PartitionView.Scope, PartitionView> views) {}
 
     /** @param minListDocumentCount a partition with this many of the collection's live documents uses lists */
-    public BatchSearch(int minListDocumentCount) {
+    public BatchSearch(int minListDocumentCount, TaskRunner runner) {
         this.minListDocumentCount = minListDocumentCount;
+        this.runner = runner;
     }
 
     public <I extends TableFinder> void addQuery(
-            List<PartitionSources<I>> partitions, long collectionId, long snapshotTs, VectorRequest request) {
-        QuerySearch query = new QuerySearch(request, workspace);
-        queries.add(query);
+            List<PartitionSources<I>> partitionSources, long collectionId, long snapshotTs, VectorRequest request) {
+        QuerySearch query = new QuerySearch(request);
         PartitionView.Scope scope = new PartitionView.Scope(
                 collectionId, snapshotTs, query.space, Math.max(1, request.getCollectionPartitionCount()));
-        for (PartitionSources<I> partition : partitions) {
-            List<Source<I>> sources = partition.sources();
+        for (PartitionSources<I> entry : partitionSources) {
+            List<Source<I>> sources = entry.sources();
             if (sources.isEmpty()) {
                 continue;
             }
-            List<Visit> visits =
-                    visitsByPartition.computeIfAbsent(sources.getFirst().rows(), _ -> new ArrayList<>());
-            boolean isShared = !visits.isEmpty() && visits.getLast().partition().isViewOf(sources, scope);
-            visits.add(new Visit(
-                    query,
-                    isShared ? visits.getLast().partition() : new PartitionView(sources, scope, minListDocumentCount)));
+            Partition partition = partitions.computeIfAbsent(
+                    sources.getFirst().rows(), _ -> new Partition(new ArrayList<>(), new HashMap<>()));
+            PartitionView view = partition.views().get(scope);
+            if (view == null || !view.hasSources(sources)) {
+                view = new PartitionView(sources, scope, minListDocumentCount);
+                partition.views().put(scope, view);
+            }
+            if (!query.isZero()) {
+                partition.visits().add(new Visit(queries.size(), query, view));
+            }
         }
+        queries.add(query);
     }
 
     /** Returns the hits of each added query, in order. */
     public List<Hits> searchHits() {
         try {
-            List<DeepSearch> deepSearches = new ArrayList<>();
-            for (List<Visit> visits : visitsByPartition.values()) {
-                searchPartition(visits, deepSearches);
+            List<List<ScoringTask>> stages = planStages();
+            stages.forEach(this::findLeadingRows);
+            for (List<ScoringTask> stage : stages) {
+                stage.removeIf(task -> !task.needsDeepSearch());
+                if (!stage.isEmpty()) {
+                    runner.runTasks(stage.size(), index -> stage.get(index).runDeepSearches());
+                }
             }
-            // Only the leading hits of all partitions show whether a query needs more.
-            for (DeepSearch search : deepSearches) {
-                search.searchRows();
-            }
-            return queries.stream().map(query -> query.hits.toHits()).toList();
+            return readHits();
         } finally {
+            for (QuerySearch query : queries) {
+                if (query.group != null && query.lane == 0) {
+                    query.group.releaseTables();
+                }
+            }
             // A head can replace its table, whose memory is read by address.
-            Reference.reachabilityFence(visitsByPartition);
+            Reference.reachabilityFence(partitions);
         }
     }
 
-    private void searchPartition(List<Visit> visits, List<DeepSearch> deepSearches) {
-        List<TableScan> scans = new ArrayList<>();
-        List<PartitionSearch> searches = new ArrayList<>();
-        for (Visit visit : visits) {
-            if (visit.query().isZero()) {
-                continue;
-            }
-            List<SourceMatches> sources = visit.partition().findMatches(visit.query().filter);
-            if (!visit.query().candidateIds.isEmpty()) {
-                sources.forEach(source -> ExactScan.scoreCandidates(visit.query(), source));
-                continue;
-            }
-            SearchRule rule = visit.partition().rule;
-            if (rule.usesLists() && ExactScan.scoreFewMatches(visit.query(), sources, rule.getMaxExactMatchCount())) {
-                continue;
-            }
-            PartitionSearch search = visit.query().isExact || rule.isExact()
-                    ? null
-                    : new PartitionSearch(visit.query(), rule, sources, scoredRows);
-            if (search == null || search.scoresEveryMatch()) {
-                sources.forEach(source -> scans.add(new ExactScan(visit.query(), source)));
-            } else {
-                searches.add(search);
+    private List<List<ScoringTask>> planStages() {
+        int minVisitCount = runner.getThreadCount() == 1 ? 1 : STAGE_VISIT_COUNT;
+        List<List<ScoringTask>> stages = new ArrayList<>();
+        List<Visit> visits = new ArrayList<>();
+        int remainingCount = partitions.size();
+        for (Partition partition : partitions.values()) {
+            visits.addAll(partition.visits());
+            if (--remainingCount == 0 || visits.size() >= minVisitCount) {
+                stages.add(splitByQuery(visits));
+                visits.clear();
             }
         }
-        do {
-            List<PartitionSearch> unfinished = new ArrayList<>();
-            for (PartitionSearch search : searches) {
-                if (search.scoreCandidates()) {
-                    search.addDeepSearch(deepSearches);
-                } else {
-                    scans.addAll(search.startScan());
-                    unfinished.add(search);
-                }
+        return stages;
+    }
+
+    private List<ScoringTask> splitByQuery(List<Visit> visits) {
+        long rowCount = 0;
+        for (Visit visit : visits) {
+            rowCount += visit.partition().estimateScoredCount(visit.query().isExact);
+        }
+        List<ScoringTask> tasks = new ArrayList<>();
+        for (int count = countTasks(rowCount); count > 0; count--) {
+            tasks.add(new ScoringTask());
+        }
+        for (Visit visit : visits) {
+            tasks.get(visit.queryIndex() % tasks.size()).addVisit(visit);
+        }
+        return tasks;
+    }
+
+    private int countTasks(long rowCount) {
+        int threadCount = runner.getThreadCount();
+        int maxCount = threadCount == 1 ? 1 : Math.clamp(queries.size(), 1, TASKS_PER_THREAD * threadCount);
+        return Math.clamp(rowCount / MIN_TASK_ROW_COUNT, 1, maxCount);
+    }
+
+    private void findLeadingRows(List<ScoringTask> stage) {
+        List<ScoringTask> unfinished = new ArrayList<>(stage);
+        while (!unfinished.isEmpty()) {
+            runner.runTasks(unfinished.size(), index -> unfinished.get(index).advanceSearches());
+            unfinished.removeIf(ScoringTask::hasAllLeadingRows);
+            List<CodeScan> scans = new ArrayList<>();
+            unfinished.forEach(task -> scans.addAll(task.getRequiredScans()));
+            ScanScheduler.runScans(scans, runner);
+        }
+    }
+
+    private List<Hits> readHits() {
+        Hits[] hits = new Hits[queries.size()];
+        long rowCount = 0;
+        for (QuerySearch query : queries) {
+            rowCount += query.hits.estimateReadCost();
+        }
+        int taskCount = countTasks(rowCount);
+        runner.runTasks(taskCount, task -> {
+            for (int index = task; index < hits.length; index += taskCount) {
+                hits[index] = queries.get(index).hits.toHits();
             }
-            TableScan.runScans(scans);
-            scans.clear();
-            searches = unfinished;
-        } while (!searches.isEmpty());
+        });
+        return List.of(hits);
     }
 }

@@ -39,14 +39,35 @@ final class CandidateList {
         count = 0;
     }
 
+    private void growArrays(int minCapacity) {
+        int wordCount = Math.ceilDiv(Math.max(minCapacity, Math.max(2 * count, expectedCount)), Long.SIZE);
+        slots = Arrays.copyOf(slots, wordCount * Long.SIZE);
+        sums = Arrays.copyOf(sums, slots.length);
+        selectedWords = new long[wordCount];
+    }
+
+    void addCandidate(int slot, byte sum) {
+        if (count == slots.length) {
+            growArrays(count + 1);
+        }
+        slots[count] = slot;
+        sums[count++] = sum;
+    }
+
+    void addAll(CandidateList other) {
+        if (count + other.count > slots.length) {
+            growArrays(count + other.count);
+        }
+        System.arraycopy(other.slots, 0, slots, count, other.count);
+        System.arraycopy(other.sums, 0, sums, count, other.count);
+        count += other.count;
+    }
+
     /** Appends the slots in {@code masks} of each of {@code blocks}, as a scan kernel has left them. It overwrites the masks. */
     void addBlocks(int firstSlot, long blocks, long[] masks, long sumAddress) {
         for (long remaining = blocks; remaining != 0; ) {
             if (count == slots.length) {
-                int wordCount = Math.max(2 * count, expectedCount) / Long.SIZE + 1;
-                slots = Arrays.copyOf(slots, wordCount * Long.SIZE);
-                sums = Arrays.copyOf(sums, slots.length);
-                selectedWords = new long[wordCount];
+                growArrays(count + 1);
             }
             remaining = addUntilFull(firstSlot, remaining, masks, sumAddress);
         }

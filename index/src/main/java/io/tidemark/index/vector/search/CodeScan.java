@@ -5,20 +5,16 @@ import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
 import io.tidemark.index.filter.LaneFilter;
 import io.tidemark.index.filter.PositionSet;
 import io.tidemark.index.filter.RowMatches;
-import io.tidemark.index.io.ProtectedRead;
 import io.tidemark.index.vector.code.QueryCode;
-import io.tidemark.index.vector.store.CodeMatrix;
 import io.tidemark.index.vector.store.ListOrder;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects one query's candidates in one source, and later resolves them to matching rows. A selective filter masks the scan. Any other is tested
  * only on the candidates that are scored, so that its cost does not follow the source's size.
  */
-final class CodeScan implements TableScan {
-    /** An embedding's codes then stay in the level 1 cache while the queries of a batch take turns. */
-    private static final int WINDOW_BLOCK_COUNT = 32;
-
+final class CodeScan {
     // A mask costs less than tests once more than one in this many slots would be tested.
     private static final int ROW_ORDER_SLOTS_PER_TEST = 256;
     private static final int LIST_ORDER_SLOTS_PER_TEST = 2048;
@@ -29,30 +25,19 @@ final class CodeScan implements TableScan {
     final SourceMatches source;
     final CandidateList candidates;
 
-    private final QuerySearch query;
-    private final LevelCollector collector;
-    private final LevelScanner scanner;
-    private final CodeMatrix codes;
-    private final QueryCode queryCode;
-    private final int startSlot;
-    private final int endSlot;
-    private final @Nullable SlotMask mask;
+    final QuerySearch query;
+    final QueryCode code;
+    final LevelCollector collector;
+    final @Nullable SlotMask mask;
+    final double liveMatchesPerSlot;
+    final double liveMatchesPerCandidate;
+
     private final @Nullable LaneFilter laneFilter;
-    private final double liveMatchesPerSlot;
-    private final double liveMatchesPerCandidate;
 
     /** A bit for each block that has a slot of a selected list; null for all blocks. */
     private long @Nullable [] selectedBlocks;
 
-    private int minimumLevel;
-    /** The collector has seen this many of the candidates, and gets the later ones when there are {@link #reportCount}. */
-    private int reportedCount;
-
-    private int reportCount;
-    /** Since the last report, the live matches that the scan has passed. */
-    private double unreportedMatchCount;
-
-    private int scannedEndBlock;
+    private int blockCount;
 
     /** @param candidateShare the share of all slots that is expected to reach the scan's level */
     CodeScan(QuerySearch query, SourceMatches source, LevelCollector collector, double candidateShare) {
@@ -60,11 +45,7 @@ final class CodeScan implements TableScan {
         this.source = source;
         this.collector = collector;
         SourceView view = source.view();
-        scanner = query.workspace.scanner;
-        codes = view.table().getCodes();
-        queryCode = query.getCode();
-        startSlot = view.startSlot();
-        endSlot = view.endSlot();
+        code = query.getCode();
         RowMatches filter = source.filter();
         if (view.table().getOrder() instanceof ListOrder order) {
             laneFilter = filter != null && candidateShare * LIST_ORDER_SLOTS_PER_TEST > 1
@@ -96,11 +77,12 @@ final class CodeScan implements TableScan {
 
     /** Prepares a scan that collects at least the rows of {@code region}. */
     void startScan(Region region) {
-        scannedEndBlock = 0;
-        unreportedMatchCount = 0;
         selectedBlocks = !region.hasAllLists() && source.view().table().getOrder() instanceof ListOrder order
                 ? findBlocks(order, region)
                 : null;
+        blockCount = selectedBlocks == null
+                ? Math.ceilDiv(source.view().getSlotCount(), BLOCK_SLOT_COUNT)
+                : countBits(selectedBlocks);
     }
 
     /** Prepares a scan of the blocks that {@code region} adds to those of {@link #startScan}. Returns false if that one covered all blocks. */
@@ -113,68 +95,31 @@ final class CodeScan implements TableScan {
         for (int i = 0; i < scannedBlocks.length; i++) {
             selectedBlocks[i] &= ~scannedBlocks[i];
         }
+        blockCount = countBits(selectedBlocks);
         return true;
+    }
+
+    private static int countBits(long[] words) {
+        return new FixedBitSet(words, words.length * Long.SIZE).cardinality();
     }
 
     private long[] findBlocks(ListOrder order, Region region) {
         return order.findBlocks(query.getListScores().selectLists(region.minimumListScore(), region.endListScore()));
     }
 
-    /** Collects from {@code level} on, and reports to the collector after {@code candidateCount} further candidates. */
-    void continueScan(int level, int candidateCount) {
-        minimumLevel = level;
-        reportedCount = candidates.getCount();
-        reportCount = reportedCount + candidateCount;
-    }
-
-    /** Adds the candidates since {@link #continueScan} to {@code histogram}. Returns the live matches that the scan has passed since the last call. */
-    double reportProgress(LevelHistogram histogram) {
-        histogram.addCandidates(candidates, reportedCount, liveMatchesPerCandidate);
-        reportedCount = candidates.getCount();
-        double matchCount = unreportedMatchCount;
-        unreportedMatchCount = 0;
-        return matchCount;
-    }
-
-    @Override
-    public Range getRange() {
-        return source.view().createRange(WINDOW_BLOCK_COUNT);
-    }
-
-    @Override
-    public long @Nullable [] getSelectedBlocks() {
+    /** Returns a bit for each block that the scan needs, or null for all. */
+    long @Nullable [] getSelectedBlocks() {
         return selectedBlocks;
     }
 
-    @Override
-    public void scanBlocks(int firstBlock, long blocks) {
-        int endBlock = firstBlock + Long.SIZE - Long.numberOfLeadingZeros(blocks);
-        boolean isMasked =
-                mask != null || firstBlock * BLOCK_SLOT_COUNT < startSlot || endBlock * BLOCK_SLOT_COUNT > endSlot;
-        long matchingBlocks = isMasked ? scanner.applyMask(firstBlock, blocks, mask, startSlot, endSlot) : blocks;
-        if (selectedBlocks == null) {
-            // In row order the matches can be adjacent, as those of a date range are.
-            unreportedMatchCount += liveMatchesPerCandidate
-                    * (isMasked ? scanner.getMaskedSlotCount() : Long.bitCount(blocks) * BLOCK_SLOT_COUNT);
-        } else {
-            unreportedMatchCount += liveMatchesPerSlot * (endBlock - scannedEndBlock) * BLOCK_SLOT_COUNT;
-            scannedEndBlock = endBlock;
-        }
-        if (matchingBlocks != 0 && minimumLevel < QueryCode.END_LEVEL) {
-            try (var _ = ProtectedRead.beginRead()) {
-                source.view().table().loadCodes(firstBlock, matchingBlocks);
-                scanner.collectCandidates(
-                        codes, firstBlock, matchingBlocks, isMasked, queryCode, minimumLevel, candidates);
-            }
-            if (candidates.getCount() >= reportCount) {
-                collector.processCandidates();
-            }
-        }
+    /** Counts the blocks that the scan needs, before its mask. */
+    int getBlockCount() {
+        return blockCount;
     }
 
     /** Scores the matching candidates in {@code region}, and passes the visible ones that reach its minimum score to {@code consumer}. */
     void scoreCandidates(Region region, boolean usesLists, LevelCollector.RowConsumer consumer) {
-        RowBuffer buffer = query.workspace.buffer;
+        RowBuffer buffer = Workspace.getForThread().buffer;
         candidates.selectLevels(region.minimumLevel(), region.endLevel());
         for (int index = 0; index < candidates.getCount(); ) {
             index = candidates.readSelection(index, buffer);

@@ -35,10 +35,12 @@ final class DeepSearch implements LevelCollector.RowConsumer {
         this.endScore = endScore;
     }
 
-    void searchRows() {
-        if (query.hits.isFullAt(endScore)) {
-            return;
-        }
+    boolean isRequired() {
+        return !query.hits.isFullAt(endScore);
+    }
+
+    /** Returns streaming scans, which offer the hits as they run. */
+    List<CodeScan> startScan() {
         LevelCollector collector = new LevelCollector(query, sources, rule.usesLists(), EXPECTED_CANDIDATE_COUNT);
         QueryCode code = query.getCode();
         Region region = new Region(
@@ -46,11 +48,10 @@ final class DeepSearch implements LevelCollector.RowConsumer {
                 ListScores.END_SCORE,
                 rule.computeDeepLevel(code, getMinimumScore()),
                 QueryCode.END_LEVEL);
-        TableScan.runScans(collector.startScan(region, () -> {
+        return collector.startScan(region, () -> {
             collector.scoreCandidates(region, this);
             return rule.computeDeepLevel(code, getMinimumScore());
-        }));
-        collector.flushCandidates();
+        });
     }
 
     @Override

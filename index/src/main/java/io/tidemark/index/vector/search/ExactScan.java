@@ -1,15 +1,15 @@
 package io.tidemark.index.vector.search;
 
-import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
-
 import io.tidemark.index.vector.store.SlotOrder;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Scores every match of one source. It reads the records in their own order, so its slots are record indexes. */
-final class ExactScan implements TableScan {
+final class ExactScan {
     private final QuerySearch query;
     private final SourceMatches source;
     private final SlotMask.@Nullable ShiftedBits mask;
@@ -43,7 +43,7 @@ final class ExactScan implements TableScan {
             matches.add(rows);
             remainingCount -= rows.length;
         }
-        RowBuffer buffer = query.workspace.buffer;
+        RowBuffer buffer = Workspace.getForThread().buffer;
         for (int i = 0; i < sources.size(); i++) {
             int[] rows = matches.get(i);
             for (int start = 0; start < rows.length; start += RowBuffer.CAPACITY) {
@@ -58,7 +58,7 @@ final class ExactScan implements TableScan {
     /** Scores the matches that have one of the query's candidate ids. */
     static void scoreCandidates(QuerySearch query, SourceMatches source) {
         int[] rows = source.view().findRows(query.candidateIds);
-        RowBuffer buffer = query.workspace.buffer;
+        RowBuffer buffer = Workspace.getForThread().buffer;
         for (int start = 0; start < rows.length; start += RowBuffer.CAPACITY) {
             buffer.count = Math.min(RowBuffer.CAPACITY, rows.length - start);
             System.arraycopy(rows, start, buffer.rows, 0, buffer.count);
@@ -67,22 +67,25 @@ final class ExactScan implements TableScan {
         }
     }
 
-    @Override
-    public Range getRange() {
-        return source.view().createRange(RowBuffer.CAPACITY / BLOCK_SLOT_COUNT);
+    /** Scans of equal ranges take turns on each buffer of records, so only the first misses the cache. */
+    static void runScans(List<ExactScan> scans) {
+        Map<SlotRange, List<ExactScan>> scansByRange = new LinkedHashMap<>();
+        for (ExactScan scan : scans) {
+            scansByRange
+                    .computeIfAbsent(scan.source.view().getRange(), _ -> new ArrayList<>())
+                    .add(scan);
+        }
+        RowBuffer buffer = Workspace.getForThread().buffer;
+        scansByRange.forEach((range, rangeScans) -> {
+            for (int slot = range.startSlot(); slot < range.endSlot(); slot += RowBuffer.CAPACITY) {
+                for (ExactScan scan : rangeScans) {
+                    scan.scanRecords(Math.min(range.endSlot(), slot + RowBuffer.CAPACITY), buffer);
+                }
+            }
+        });
     }
 
-    @Override
-    public long @Nullable [] getSelectedBlocks() {
-        return null;
-    }
-
-    @Override
-    public void scanBlocks(int firstBlock, long blocks) {
-        int endSlot = Math.min(
-                source.view().endSlot(),
-                (firstBlock + Long.SIZE - Long.numberOfLeadingZeros(blocks)) * BLOCK_SLOT_COUNT);
-        RowBuffer buffer = query.workspace.buffer;
+    private void scanRecords(int endSlot, RowBuffer buffer) {
         while (nextRecord < endSlot) {
             if (mask == null) {
                 listAllRows(buffer);

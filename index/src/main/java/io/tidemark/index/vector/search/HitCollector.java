@@ -119,6 +119,11 @@ final class HitCollector {
         minimumScore = Math.max(minimumScore, topHits.getMinimumScore());
     }
 
+    /** Estimates the time of {@link #toHits}, in consecutive scored rows. */
+    long estimateReadCost() {
+        return 16L * hitCount;
+    }
+
     Hits toHits() {
         drainPendingHits();
         Hits hits = topHits.toHits();

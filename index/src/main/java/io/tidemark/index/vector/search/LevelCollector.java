@@ -10,12 +10,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * One query's candidates in one partition. A <em>predicting</em> scan keeps them for later scoring, and raises its minimum level so as to end
  * with about a target count. A <em>streaming</em> scan hands them on in batches. Either way their memory is bounded.
+ *
+ * <p>The threads of a predicting scan may call {@link #addCandidates}, {@link #getScanLevel} and {@link #getReportCount} at once. No other
+ * method may be called until they have ended.
  */
 final class LevelCollector {
     static final int MAX_CANDIDATE_COUNT = 1 << 17;
 
     /** The candidates are processed when a scan has added this many, and a quarter of all. */
     private static final int MIN_REPORT_COUNT = 100;
+    /** Bounds the buffers that each thread keeps. */
+    private static final int MAX_REPORT_COUNT = 1024;
 
     private final boolean hasListOrder;
     private final boolean usesLists;
@@ -30,6 +35,8 @@ final class LevelCollector {
     private double targetCount;
 
     private double scannedMatchCount;
+    private int candidateCount;
+    private int nextPredictionCount;
 
     /** Receives the visible matches of one source, with their scores and estimates. */
     interface RowConsumer {
@@ -81,10 +88,11 @@ final class LevelCollector {
         streamConsumer = consumer;
         minimumLevel = newRegion.minimumLevel();
         scannedMatchCount = 0;
+        candidateCount = 0;
+        nextPredictionCount = MIN_REPORT_COUNT;
         for (CodeScan scan : scans) {
             scan.candidates.clear();
             scan.startScan(newRegion);
-            scan.continueScan(minimumLevel, MIN_REPORT_COUNT);
         }
         return scans;
     }
@@ -117,31 +125,39 @@ final class LevelCollector {
         return histogram.findLevel(minimumLevel, endLevel, count);
     }
 
-    /** Streams the candidates so far, or predicts a level from them. */
-    void processCandidates() {
-        flushCandidates();
-        if (streamConsumer == null) {
-            minimumLevel = histogram.predictLevel(
-                    minimumLevel, targetCount, Math.min(1, scannedMatchCount / totalMatchCount), hasListOrder);
-            if (countCandidates() > MAX_CANDIDATE_COUNT) {
-                dropLowestLevels();
-            }
-        }
-        int reportCount = MIN_REPORT_COUNT + countCandidates() / 4;
-        for (CodeScan scan : scans) {
-            scan.continueScan(minimumLevel < region.endLevel() ? minimumLevel : QueryCode.END_LEVEL, reportCount);
-        }
+    /** Returns the lowest level that the scan needs. It only rises during a scan, so a stale result costs only time. */
+    int getScanLevel() {
+        int level = minimumLevel;
+        return level < region.endLevel() ? level : QueryCode.END_LEVEL;
     }
 
-    /** Passes the latest candidates to the histogram or the stream. Call it at the end of a scan. */
-    void flushCandidates() {
-        if (streamConsumer == null) {
-            for (CodeScan scan : scans) {
-                scannedMatchCount += scan.reportProgress(histogram);
-            }
-        } else {
+    /** Returns the number of candidates that a thread should collect for its next {@link #addCandidates}. It too can be stale. */
+    int getReportCount() {
+        return Math.min(MAX_REPORT_COUNT, MIN_REPORT_COUNT + candidateCount / 4);
+    }
+
+    /** Streams or keeps what {@code scan} has found among {@code matchCount} further live matches. */
+    synchronized void addCandidates(CodeScan scan, CandidateList candidates, double matchCount) {
+        scannedMatchCount += matchCount;
+        if (candidates.getCount() == 0) {
+            return;
+        }
+        scan.candidates.addAll(candidates);
+        if (streamConsumer != null) {
             minimumLevel = Math.max(minimumLevel, streamConsumer.getAsInt());
-            scans.forEach(scan -> scan.candidates.clear());
+            scan.candidates.clear();
+            return;
+        }
+        histogram.addCandidates(candidates, scan.liveMatchesPerCandidate);
+        candidateCount += candidates.getCount();
+        if (candidateCount >= nextPredictionCount) {
+            minimumLevel = histogram.predictLevel(
+                    minimumLevel, targetCount, Math.min(1, scannedMatchCount / totalMatchCount), hasListOrder);
+            if (candidateCount > MAX_CANDIDATE_COUNT) {
+                dropLowestLevels();
+                candidateCount = countCandidates();
+            }
+            nextPredictionCount = candidateCount + getReportCount();
         }
     }
 

@@ -26,10 +26,10 @@ final class LevelHistogram {
         counts = new int[QueryCode.END_LEVEL - firstLevel];
     }
 
-    void addCandidates(CandidateList candidates, int startIndex, double liveMatchesPerCandidate) {
+    void addCandidates(CandidateList candidates, double liveMatchesPerCandidate) {
         int weight = (int) (liveMatchesPerCandidate * UNIT);
         int maxLevel = topLevel;
-        for (int i = startIndex; i < candidates.getCount(); i++) {
+        for (int i = 0; i < candidates.getCount(); i++) {
             int level = candidates.getLevel(i);
             counts[level - firstLevel] += weight;
             maxLevel = Math.max(maxLevel, level);

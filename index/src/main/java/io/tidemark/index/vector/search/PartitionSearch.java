@@ -2,6 +2,7 @@ package io.tidemark.index.vector.search;
 
 import io.tidemark.index.vector.code.ListScores;
 import io.tidemark.index.vector.code.QueryCode;
+import io.tidemark.index.work.TaskRunner;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,6 @@ final class PartitionSearch implements LevelCollector.RowConsumer {
     private Region band;
 
     private int bandScanCount;
-    private boolean isStreaming;
 
     PartitionSearch(QuerySearch query, SearchRule rule, List<SourceMatches> sources, ScoredLevels scoredRows) {
         this.query = query;
@@ -66,11 +66,6 @@ final class PartitionSearch implements LevelCollector.RowConsumer {
 
     /** Accepts the required candidates of the last scan. Returns true if the search is finished, and false if it needs another scan. */
     boolean scoreCandidates() {
-        collector.flushCandidates();
-        if (isStreaming) {
-            extendBand(band.minimumLevel() - 1);
-            isStreaming = false;
-        }
         while (true) {
             int requiredLevel = computeRequiredLevel();
             int endLevel = band.minimumLevel();
@@ -84,6 +79,8 @@ final class PartitionSearch implements LevelCollector.RowConsumer {
                         leadingScores.getMissingRowCount(),
                         Math.min(STEP_SHARE * getTargetCount(), MAX_STEP_BYTES / query.space.getRecordBytes()));
                 scoreLevels(Math.max(requiredLevel, collector.findLevel(endLevel, stepCount)), endLevel);
+            } else if (endLevel - 1 == collector.getOverflowLevel()) {
+                streamLevel(endLevel - 1);
             } else {
                 return false;
             }
@@ -140,9 +137,6 @@ final class PartitionSearch implements LevelCollector.RowConsumer {
     /** Returns the scans that collect the next required rows. Call it after {@link #scoreCandidates} has returned false. */
     List<CodeScan> startScan() {
         int nextLevel = band.minimumLevel() - 1;
-        if (nextLevel == collector.getOverflowLevel()) {
-            return streamLevel(nextLevel);
-        }
         if (firstBand != null && bandScanCount == 0 && collector.hasHighestLevels()) {
             bandScanCount++;
             return collector.extendScan(band.minimumListScore());
@@ -172,14 +166,15 @@ final class PartitionSearch implements LevelCollector.RowConsumer {
     }
 
     /** The rows of one level need no order, so they are accepted during the scan. */
-    private List<CodeScan> streamLevel(int level) {
-        isStreaming = true;
+    private void streamLevel(int level) {
         Region region = band.withLevels(level, level + 1);
-        return collector.startScan(region, () -> {
+        List<CodeScan> scans = collector.startScan(region, () -> {
             collector.scoreCandidates(region, this);
             scoredRows.acceptLevel(scoredRows.linkLevels(level)[0], leadingScores, query.hits);
             return level;
         });
+        ScanScheduler.runScans(scans, TaskRunner.SERIAL);
+        extendBand(level);
     }
 
     /** Adds the search of the remaining rows, unless none can be a hit. Call it after {@link #scoreCandidates} has returned true. */

@@ -58,8 +58,14 @@ final class PartitionView {
                 visibleRowCount);
     }
 
-    boolean isViewOf(List<? extends Source<? extends TableFinder>> otherSources, Scope otherScope) {
-        return scope.equals(otherScope) && sources.equals(otherSources);
+    boolean hasSources(List<? extends Source<? extends TableFinder>> otherSources) {
+        return sources.equals(otherSources);
+    }
+
+    /** Estimates a query's work outside the scans, in consecutive scored rows. It affects only the number of tasks. */
+    long estimateScoredCount(boolean isExact) {
+        double documentCount = rule.getDocumentCount();
+        return (long) (isExact || rule.isExact() ? documentCount : 8 * Math.sqrt(documentCount));
     }
 
     /** Returns the sources that can have a match. */

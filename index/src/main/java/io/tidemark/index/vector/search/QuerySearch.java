@@ -19,8 +19,13 @@ final class QuerySearch {
     final Set<ByteString> candidateIds;
 
     final HitCollector hits;
-    final Workspace workspace;
     final ScanPredictor predictor;
+
+    /** Null until {@link ScanScheduler} gives the query a lane in a group. */
+    @Nullable
+    QueryGroup group;
+
+    int lane;
 
     private final byte[] record;
     private final ExactScorer scorer;
@@ -30,8 +35,7 @@ final class QuerySearch {
     private @Nullable QueryCode code;
     private @Nullable ListScores listScores;
 
-    QuerySearch(VectorRequest request, Workspace workspace) {
-        this.workspace = workspace;
+    QuerySearch(VectorRequest request) {
         ByteString floats = request.getFloatVector();
         record = floats.isEmpty() ? request.getVector().toByteArray() : VectorSpace.createClientRecord(floats);
         space = new VectorSpace(floats.size() / Float.BYTES);

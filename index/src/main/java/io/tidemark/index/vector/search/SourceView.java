@@ -25,8 +25,8 @@ record SourceView(
         return endSlot - startSlot;
     }
 
-    TableScan.Range createRange(int windowBlockCount) {
-        return new TableScan.Range(table, startSlot, endSlot, windowBlockCount);
+    SlotRange getRange() {
+        return new SlotRange(table, startSlot, endSlot);
     }
 
     /** Returns the collection's visible rows that have one of {@code ids}. */

@@ -3,7 +3,8 @@
  * until the scores show that lower levels and further lists are unlikely to hold one of the collection's best hits.
  *
  * <p>{@code SearchRule}, {@code LeadingScores} and the order of steps in {@code PartitionSearch} determine results. Everything else,
- * including every estimate and prediction, affects only the cost. All objects belong to the thread of one batch.
+ * including every estimate and prediction, affects only the cost. A query belongs to one thread at a time, except
+ * that the threads of a scan report to its {@code LevelCollector}.
  */
 @NullMarked
 package io.tidemark.index.vector.search;

@@ -175,6 +175,46 @@ public class VectorKernelsTest extends KernelTestBase {
     }
 
     @Test
+    void sumsAndSelectsWithAQueryInEachLane() {
+        for (int trial = 0; trial < 10; trial++) {
+            int laneCount = Math.min(Long.SIZE, QueryLaneKernels.VECTOR_LANE_COUNT << (trial % 2));
+            int block = drawInteger(0, CodeScanKernels.MAX_BLOCK_COUNT - 1);
+            byte[] codes = drawBytes(BLOCK_BYTES, 0, ENTRY_COUNT - 1);
+            byte[] tables = drawBytes(SUBSPACE_COUNT * ENTRY_COUNT * laneCount, Byte.MIN_VALUE, Byte.MAX_VALUE);
+            byte[] minimums = drawBytes(Long.SIZE, Byte.MIN_VALUE, Byte.MAX_VALUE);
+            long[] masks = new long[Long.SIZE * QueryLaneKernels.MASK_STRIDE];
+            byte[] expectedSums = new byte[Long.SIZE * Long.SIZE];
+            long[] expectedLanes = new long[Long.SIZE];
+            for (int lane = 0; lane < laneCount; lane++) {
+                long mask = random.nextLong();
+                masks[lane * QueryLaneKernels.MASK_STRIDE + block] = mask;
+                for (int slot = 0; slot < Long.SIZE; slot++) {
+                    int sum = 0;
+                    for (int offset = 0; offset < BLOCK_BYTES; offset += ENTRY_COUNT) {
+                        sum += tables[(offset + codes[offset + slot]) * laneCount + lane];
+                    }
+                    expectedSums[slot * laneCount + lane] = (byte) sum;
+                    expectedLanes[slot] |= (byte) sum >= minimums[lane] ? ((mask >>> slot) & 1) << lane : 0;
+                }
+            }
+            MemorySegment sums = copyToNative(MemorySegment.ofArray(new byte[expectedSums.length]));
+            long[] keptLanes = new long[Long.SIZE];
+
+            if (laneCount == QueryLaneKernels.VECTOR_LANE_COUNT) {
+                QueryLaneKernels.sumVectors(copyToAddress(codes), copyToAddress(tables), sums.address());
+            } else {
+                QueryLaneKernels.sumVectorPairs(copyToAddress(codes), copyToAddress(tables), sums.address());
+            }
+            QueryLaneKernels.transposeMasks(masks, block, block + 1);
+            long slots = QueryLaneKernels.selectLanes(sums.address(), laneCount, minimums, masks, block, keptLanes);
+
+            assertThat(sums.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(expectedSums);
+            assertThat(keptLanes).isEqualTo(expectedLanes);
+            assertThat(slots).isEqualTo(createBitmap(Long.SIZE, slot -> expectedLanes[slot] != 0)[0]);
+        }
+    }
+
+    @Test
     void addsAndScalesTotals() {
         MemorySegment totals = copyToNative(MemorySegment.ofArray(new short[ROW_COUNT]));
         MemorySegment sums = copyToNative(MemorySegment.ofArray(new byte[ROW_COUNT]));

@@ -1,6 +1,5 @@
 package io.tidemark.index.vector.search;
 
-import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.index.vector.RandomRecords;
@@ -38,9 +37,15 @@ class LevelScannerTest {
                 new int[] {0, levels[0], levels[0] + 1, levels[1], levels[1] + 1, query.convertToLevel(0)}) {
             CandidateList candidates = new CandidateList(0);
             LevelScanner scanner = new LevelScanner();
-            long blocks = scanner.applyMask(0, (1L << Math.ceilDiv(rowCount, BLOCK_SLOT_COUNT)) - 1, null, 0, rowCount);
+            ScanWindow window = new ScanWindow(new SlotRange(head.getTable(), 0, rowCount));
+            assertThat(window.moveToNext()).isTrue();
             scanner.collectCandidates(
-                    head.getTable().getCodes(), 0, blocks, /* isMasked= */ true, query, minimumLevel, candidates);
+                    window,
+                    window.getBlocks(),
+                    window.slotMasks,
+                    query,
+                    (byte) (minimumLevel + Byte.MIN_VALUE),
+                    candidates);
             assertThat(listCandidates(candidates))
                     .isEqualTo(IntStream.range(0, rowCount)
                             .filter(row -> levels[row] >= minimumLevel)

@@ -1,0 +1,182 @@
+package io.tidemark.index.vector.kernel;
+
+import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
+import static io.tidemark.index.vector.kernel.NativeMemory.ADDRESS_MASK;
+import static io.tidemark.index.vector.kernel.NativeMemory.ALL;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.XOR;
+
+import java.nio.ByteOrder;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Computes the sums of {@link CodeScanKernels} for one block with a query in each lane. Tables are indexed [subspace][entry][lane], so a code
+ * is an address, and a lookup for all queries is one load and no permute. Sums are indexed [slot][lane].
+ *
+ * <p>The subspaces are written out, because the compiler does not unroll their loop, which takes twice as long.
+ */
+public final class QueryLaneKernels {
+    private static final VectorSpecies<Byte> BYTES = VectorSpecies.of(byte.class, CpuFeatures.SHAPE);
+    private static final VectorSpecies<Long> LONGS = BYTES.withLanes(long.class);
+    private static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
+    private static final long LANE_COUNT = BYTES.length();
+    private static final long PAIR_BYTES = 2 * LANE_COUNT;
+
+    public static final int VECTOR_LANE_COUNT = BYTES.length();
+
+    /** The distance between the 64 rows of a mask matrix, each with a word for each block. The padding avoids cache set conflicts. */
+    public static final int MASK_STRIDE = CodeScanKernels.MAX_BLOCK_COUNT + 8;
+
+    private QueryLaneKernels() {}
+
+    /** For {@link #VECTOR_LANE_COUNT} lanes. */
+    public static void sumVectors(long codeAddress, long tableAddress, long sumAddress) {
+        long tables = tableAddress & ADDRESS_MASK;
+        for (int slot = 0; slot < BLOCK_SLOT_COUNT; slot++) {
+            long codes = (codeAddress + slot) & ADDRESS_MASK;
+            long entry = tables + (ALL.get(JAVA_BYTE, codes) & 0xFFL) * LANE_COUNT;
+            ByteVector sums = ByteVector.fromMemorySegment(BYTES, ALL, entry, ORDER);
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 64) & 0xFFL) * LANE_COUNT;
+            sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 64 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 128) & 0xFFL) * LANE_COUNT;
+            sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 128 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 192) & 0xFFL) * LANE_COUNT;
+            sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 192 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 256) & 0xFFL) * LANE_COUNT;
+            sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 256 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 320) & 0xFFL) * LANE_COUNT;
+            sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 320 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 384) & 0xFFL) * LANE_COUNT;
+            sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 384 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 448) & 0xFFL) * LANE_COUNT;
+            sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 448 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 512) & 0xFFL) * LANE_COUNT;
+            sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 512 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 576) & 0xFFL) * LANE_COUNT;
+            sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 576 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 640) & 0xFFL) * LANE_COUNT;
+            sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 640 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 704) & 0xFFL) * LANE_COUNT;
+            sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 704 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 768) & 0xFFL) * LANE_COUNT;
+            sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 768 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 832) & 0xFFL) * LANE_COUNT;
+            sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 832 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 896) & 0xFFL) * LANE_COUNT;
+            sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 896 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 960) & 0xFFL) * LANE_COUNT;
+            sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 960 * LANE_COUNT, ORDER));
+            sums.intoMemorySegment(ALL, (sumAddress + slot * LANE_COUNT) & ADDRESS_MASK, ORDER);
+        }
+    }
+
+    /** For twice {@link #VECTOR_LANE_COUNT} lanes. */
+    public static void sumVectorPairs(long codeAddress, long tableAddress, long sumAddress) {
+        long tables = tableAddress & ADDRESS_MASK;
+        for (int slot = 0; slot < BLOCK_SLOT_COUNT; slot++) {
+            long codes = (codeAddress + slot) & ADDRESS_MASK;
+            long entry = tables + (ALL.get(JAVA_BYTE, codes) & 0xFFL) * PAIR_BYTES;
+            ByteVector low = ByteVector.fromMemorySegment(BYTES, ALL, entry, ORDER);
+            ByteVector high = ByteVector.fromMemorySegment(BYTES, ALL, entry + LANE_COUNT, ORDER);
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 64) & 0xFFL) * PAIR_BYTES;
+            low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 128 * LANE_COUNT, ORDER));
+            high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 129 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 128) & 0xFFL) * PAIR_BYTES;
+            low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 256 * LANE_COUNT, ORDER));
+            high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 257 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 192) & 0xFFL) * PAIR_BYTES;
+            low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 384 * LANE_COUNT, ORDER));
+            high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 385 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 256) & 0xFFL) * PAIR_BYTES;
+            low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 512 * LANE_COUNT, ORDER));
+            high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 513 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 320) & 0xFFL) * PAIR_BYTES;
+            low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 640 * LANE_COUNT, ORDER));
+            high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 641 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 384) & 0xFFL) * PAIR_BYTES;
+            low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 768 * LANE_COUNT, ORDER));
+            high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 769 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 448) & 0xFFL) * PAIR_BYTES;
+            low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 896 * LANE_COUNT, ORDER));
+            high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 897 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 512) & 0xFFL) * PAIR_BYTES;
+            low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1024 * LANE_COUNT, ORDER));
+            high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1025 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 576) & 0xFFL) * PAIR_BYTES;
+            low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1152 * LANE_COUNT, ORDER));
+            high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1153 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 640) & 0xFFL) * PAIR_BYTES;
+            low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1280 * LANE_COUNT, ORDER));
+            high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1281 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 704) & 0xFFL) * PAIR_BYTES;
+            low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1408 * LANE_COUNT, ORDER));
+            high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1409 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 768) & 0xFFL) * PAIR_BYTES;
+            low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1536 * LANE_COUNT, ORDER));
+            high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1537 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 832) & 0xFFL) * PAIR_BYTES;
+            low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1664 * LANE_COUNT, ORDER));
+            high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1665 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 896) & 0xFFL) * PAIR_BYTES;
+            low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1792 * LANE_COUNT, ORDER));
+            high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1793 * LANE_COUNT, ORDER));
+            entry = tables + (ALL.get(JAVA_BYTE, codes + 960) & 0xFFL) * PAIR_BYTES;
+            low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1920 * LANE_COUNT, ORDER));
+            high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1921 * LANE_COUNT, ORDER));
+            long output = (sumAddress + slot * PAIR_BYTES) & ADDRESS_MASK;
+            low.intoMemorySegment(ALL, output, ORDER);
+            high.intoMemorySegment(ALL, output + LANE_COUNT, ORDER);
+        }
+    }
+
+    /**
+     * Sets {@code keptLanes[slot]} to the lanes of {@code laneMasks[slot * MASK_STRIDE + block]} whose sum reaches their minimum. Returns the
+     * slots that keep a lane. The memory of the sums must have 64 bytes for each slot.
+     */
+    public static long selectLanes(
+            long sumAddress, int laneCount, byte[] minimumSums, long[] laneMasks, int block, long[] keptLanes) {
+        ByteVector lowMinimums = ByteVector.fromArray(BYTES, minimumSums, 0);
+        ByteVector highMinimums = ByteVector.fromArray(BYTES, minimumSums, VECTOR_LANE_COUNT % Long.SIZE);
+        for (int slot = 0; slot < BLOCK_SLOT_COUNT; slot++) {
+            long sums = (sumAddress + (long) slot * laneCount) & ADDRESS_MASK;
+            long excluded = ByteVector.fromMemorySegment(BYTES, ALL, sums, ORDER)
+                    .lt(lowMinimums)
+                    .toLong();
+            if (LANE_COUNT < Long.SIZE) {
+                excluded |= ByteVector.fromMemorySegment(BYTES, ALL, sums + LANE_COUNT, ORDER)
+                                .lt(highMinimums)
+                                .toLong()
+                        << LANE_COUNT;
+            }
+            keptLanes[slot] = laneMasks[slot * MASK_STRIDE + block] & ~excluded;
+        }
+        long emptySlots = 0;
+        for (int slot = 0; slot < BLOCK_SLOT_COUNT; slot += LONGS.length()) {
+            emptySlots |= LongVector.fromArray(LONGS, keptLanes, slot).eq(0).toLong() << slot;
+        }
+        return ~emptySlots;
+    }
+
+    /** Transposes the 64 x 64 bits of at least each block in [startBlock, endBlock), from a word for each lane to one for each slot. */
+    public static void transposeMasks(long[] masks, int startBlock, int endBlock) {
+        long lowBits = 0xFFFF_FFFFL;
+        for (int distance = Integer.SIZE; distance > 0; distance >>= 1, lowBits ^= lowBits << distance) {
+            for (int pair = 0; pair < Integer.SIZE; pair++) {
+                int first = (pair + (pair & -distance)) * MASK_STRIDE;
+                int second = first + distance * MASK_STRIDE;
+                for (int block = startBlock & -LONGS.length(); block < endBlock; block += LONGS.length()) {
+                    LongVector low = LongVector.fromArray(LONGS, masks, first + block);
+                    LongVector high = LongVector.fromArray(LONGS, masks, second + block);
+                    LongVector changes =
+                            low.lanewise(LSHR, distance).lanewise(XOR, high).and(lowBits);
+                    low.lanewise(XOR, changes.lanewise(LSHL, distance)).intoArray(masks, first + block);
+                    high.lanewise(XOR, changes).intoArray(masks, second + block);
+                }
+            }
+        }
+    }
+}

@@ -2,6 +2,7 @@ package io.tidemark.raft;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
+import io.tidemark.node.EventLoop;
 import io.tidemark.platform.DiskLimits;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,9 +10,12 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -28,22 +32,35 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes a leader step down if it sends heartbeats but cannot serve its group. Each condition compares the leader with its
  * followers, so load that slows all members causes no election. Time is counted in checks, so a pause of this process
- * does not count. Never waits for the disk, and runs until it is interrupted.
+ * does not count. One thread runs the checks of all groups, so a check never blocks.
  */
-final class LeadershipMonitor implements Runnable {
+final class LeadershipMonitor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeadershipMonitor.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
-    private static final int MAX_UNANSWERED_PROBE_COUNT = 5;
+    /** A follower probes its leader this many checks after the latest reply, and then at each check until the next one. */
+    private static final int PROBE_INTERVAL_CHECK_COUNT = 4;
+
+    private static final int MAX_UNANSWERED_CHECK_COUNT = PROBE_INTERVAL_CHECK_COUNT + 3;
+    private static final int DISK_INTERVAL_CHECK_COUNT = 5;
     private static final int MAX_STALLED_FLUSH_CHECK_COUNT = 9;
     private static final int MAX_STALLED_APPLY_CHECK_COUNT = 100;
     /** Members that share a disk notice at different times that it is low. */
-    private static final int MAX_LOW_DISK_CHECK_COUNT = 5;
+    private static final int MAX_LOW_DISK_CHECK_COUNT = DISK_INTERVAL_CHECK_COUNT + 3;
     /** Covers several elections among the other members. */
     private static final Duration CANDIDACY_DELAY = Duration.ofSeconds(2);
 
-    /** A hung file system can block the query of its free space. */
-    private static final Executor DISK_CHECK_EXECUTOR = Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("raft-disk-check-", 0).factory());
+    /** Queries free space, which a hung file system can block, and steps down. */
+    private static final Executor BLOCKING_EXECUTOR = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("raft-monitor-task-", 0).factory());
+
+    private static final Set<LeadershipMonitor> RUNNING_MONITORS = new CopyOnWriteArraySet<>();
+
+    static {
+        new EventLoop("raft-monitor")
+                .repeatTask(
+                        () -> RUNNING_MONITORS.forEach(LeadershipMonitor::runCheckSafely),
+                        TimeUnit.MICROSECONDS.convert(CHECK_INTERVAL));
+    }
 
     private final String groupName;
     private final Path directory;
@@ -55,13 +72,14 @@ final class LeadershipMonitor implements Runnable {
     /** Two members with unreadable files would otherwise pass the leadership back and forth without a pause. */
     private final RateLimiter readFailureRate = RateLimiter.create(0.1);
 
-    private final AtomicInteger unansweredProbeCount = new AtomicInteger();
+    private final AtomicInteger unansweredCheckCount = new AtomicInteger();
     private volatile long probedTerm = -1;
     private volatile long abandonedTerm = -1;
     private volatile long nextCandidacyNanos = System.nanoTime();
     private volatile boolean isDiskLow;
     private CompletableFuture<?> diskCheck = CompletableFuture.completedFuture(true);
     private int lowDiskCheckCount;
+    private long checkNumber;
 
     /** Counts the checks in a row at which a majority of followers was ahead of one unchanged index. */
     private final class StallCounter {
@@ -91,7 +109,7 @@ final class LeadershipMonitor implements Runnable {
 
     /** Returns true if this follower's own calls do not reach the leader of {@code term}, as those of clients would not. */
     boolean isLeaderUnreachable(long term) {
-        return term == probedTerm && unansweredProbeCount.get() > MAX_UNANSWERED_PROBE_COUNT;
+        return term == probedTerm && unansweredCheckCount.get() > MAX_UNANSWERED_CHECK_COUNT;
     }
 
     boolean hasDiskSpace() {
@@ -109,41 +127,50 @@ final class LeadershipMonitor implements Runnable {
         }
     }
 
+    void start() {
+        RUNNING_MONITORS.add(this);
+    }
+
     @Override
-    public void run() {
+    public void close() {
+        RUNNING_MONITORS.remove(this);
+    }
+
+    private void runCheckSafely() {
         try {
-            while (true) {
-                Thread.sleep(CHECK_INTERVAL);
-                try {
-                    runCheck();
-                } catch (IOException | RuntimeException failure) {
-                    LOG.warn("Cannot check the leadership of {}: {}", groupName, failure.toString());
-                }
-            }
-        } catch (InterruptedException _) {
-            LOG.debug("{} closed", groupName);
+            runCheck();
+        } catch (RuntimeException failure) {
+            LOG.warn("Cannot check the leadership of {}: {}", groupName, failure.toString());
         }
     }
 
-    private void runCheck() throws IOException {
+    private void runCheck() {
         long term = division.getInfo().getCurrentTerm();
         probeLeader(term);
-        if (diskCheck.isDone()) {
+        if ((checkNumber++ % DISK_INTERVAL_CHECK_COUNT == 0 || isDiskLow) && diskCheck.isDone()) {
             diskCheck = CompletableFuture.runAsync(
-                    () -> isDiskLow = DiskLimits.getDisk(directory).isLow(), DISK_CHECK_EXECUTOR);
+                    () -> isDiskLow = DiskLimits.getDisk(directory).isLow(), BLOCKING_EXECUTOR);
         }
         String reason = findStepDownReason();
         if (reason != null && term != abandonedTerm) {
             abandonedTerm = term;
             nextCandidacyNanos = System.nanoTime() + CANDIDACY_DELAY.toNanos();
-            Optional<FollowerInfo> successor = streamVoterAppenders()
-                    .map(FollowerAppender::getFollower)
-                    .max(Comparator.comparingLong(FollowerInfo::getMatchIndex)
-                            .thenComparingLong(FollowerInfo::getNextIndex));
+            BLOCKING_EXECUTOR.execute(() -> stepDown(term, reason));
+        }
+    }
+
+    private void stepDown(long term, String reason) {
+        Optional<FollowerInfo> successor = streamVoterAppenders()
+                .map(FollowerAppender::getFollower)
+                .max(Comparator.comparingLong(FollowerInfo::getMatchIndex)
+                        .thenComparingLong(FollowerInfo::getNextIndex));
+        try {
             configurationChanger.stepDown();
             successor.ifPresent(follower -> requestElection(follower, term));
             // Last, because the process's output may be on the stalled disk.
             LOG.warn("Giving up the leadership of {} in term {}, because {}", groupName, term, reason);
+        } catch (IOException | RuntimeException failure) {
+            LOG.warn("Cannot give up the leadership of {}: {}", groupName, failure.toString());
         }
     }
 
@@ -164,12 +191,13 @@ final class LeadershipMonitor implements Runnable {
     private void probeLeader(long term) {
         RaftPeerId leaderId = division.getInfo().getLeaderId();
         if (term != probedTerm) {
-            unansweredProbeCount.set(0);
+            unansweredCheckCount.set(0);
             probedTerm = term;
         }
-        if (leaderId != null && !leaderId.equals(division.getId())) {
-            unansweredProbeCount.incrementAndGet();
-            transport.probeMember(leaderId, () -> unansweredProbeCount.set(0));
+        if (leaderId != null
+                && !leaderId.equals(division.getId())
+                && unansweredCheckCount.incrementAndGet() >= PROBE_INTERVAL_CHECK_COUNT) {
+            transport.probeMember(leaderId, () -> unansweredCheckCount.set(0));
         }
     }
 

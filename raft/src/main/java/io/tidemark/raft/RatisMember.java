@@ -96,7 +96,6 @@ final class RatisMember implements AutoCloseable {
     private final Object snapshotLock = new Object();
 
     private final LeadershipMonitor leadershipMonitor;
-    private final Thread monitorThread;
     private final Thread pollerThread;
     private volatile boolean isRunning;
     private volatile boolean hasLeftConfiguration;
@@ -175,8 +174,7 @@ final class RatisMember implements AutoCloseable {
         configurationChanger = new ConfigurationChanger(division, membership);
         leadershipMonitor = new LeadershipMonitor(groupName, directory, division, transport, configurationChanger);
         isRunning = true;
-        monitorThread =
-                Thread.ofPlatform().daemon().name(groupName + "-leadership").start(leadershipMonitor);
+        leadershipMonitor.start();
         // Nothing commits before the guard opens, so no entry is applied before the snapshot.
         pollerThread = Thread.ofVirtual()
                 .start(new PeerPoller(context, membership, guard, this::isLive, this::getStatus, excludedAddresses));
@@ -478,7 +476,7 @@ final class RatisMember implements AutoCloseable {
     public void close() throws IOException {
         isRunning = false;
         pollerThread.interrupt();
-        monitorThread.interrupt();
+        leadershipMonitor.close();
         inboundExecutor.shutdown();
         server.close();
         // If Ratis was already stopping the member, that call returned while another thread still held the directory's

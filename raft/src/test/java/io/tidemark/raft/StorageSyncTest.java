@@ -56,9 +56,14 @@ class StorageSyncTest {
             // The header, the directory, and only then the first entry.
             segments.forEach(segment -> assertThat(names).containsSequence(segment, "current", segment));
             assertThat(listSyncedNames(index, ".*")).contains("test", "raft", "node-" + index);
+            assertThat(listSyncedNames(index, "test-inbound|.*LeaderElection.*"))
+                    .containsSubsequence("raft-meta.tmp", "current");
         }
-        int follower = (group.waitForLeader() + 1) % 3;
-        assertThat(listSyncedNames(follower, "test-inbound")).containsSubsequence("raft-meta.tmp", "current");
+        // One follower has voted. The other may have stored the term as a candidate.
+        int leader = group.waitForLeader();
+        assertThat(List.of((leader + 1) % 3, (leader + 2) % 3))
+                .anySatisfy(follower -> assertThat(listSyncedNames(follower, "test-inbound"))
+                        .containsSubsequence("raft-meta.tmp", "current"));
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  * Replicates the leader's log to one follower, with one request in flight. Unlike the appenders of Ratis it lowers
  * {@code matchIndex} when the follower has lost entries, and it always sends the previous entry for the consistency
  * check.
+ *
+ * <p>Once a heartbeat's reply shows that the follower has committed the whole log, the appender is idle: {@link
+ * #repeatHeartbeat} sends copies of that request, which need no reply. An entry, a failure of their stream or {@link
+ * #MAX_IDLE_MS} ends that state. A copy is only a duplicated message, so it cannot affect what commits.
  */
 final class FollowerAppender extends LogAppenderBase {
     /** Keeps a catch-up request well below the election timeout on a slow link. */
@@ -37,13 +42,20 @@ final class FollowerAppender extends LogAppenderBase {
     private static final long RETRY_INTERVAL_MS = 50;
     private static final long READ_RETRY_INTERVAL_MS = 1_000;
 
+    /** An idle leader that is cut off steps down this much later than a busy one. Its followers do not wait for that. */
+    private static final long MAX_IDLE_MS = 1_000;
+
     private final GuardedTransport transport;
+    private final HeartbeatStream heartbeatStream = new HeartbeatStream(this::triggerHeartbeat);
     /** Any other leader must commit nothing: Ratis would then close it under the server's monitor, which can deadlock. */
     private final boolean isLeaderVoter;
 
     private final BlockingQueue<Boolean> signals = new ArrayBlockingQueue<>(1);
     private volatile long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
     private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
+    /** Not null while the appender is idle. */
+    private volatile @Nullable AppendEntriesRequestProto idleHeartbeat;
+
     private boolean isReachable = true;
     private volatile boolean isLeaderUnreachable;
     private volatile boolean hasDiskSpace;
@@ -71,12 +83,32 @@ final class FollowerAppender extends LogAppenderBase {
 
     @Override
     public void run() throws InterruptedException {
-        while (isRunning()) {
-            if (shouldSendAppendEntries() || sentCommitIndex < announcedCommitIndex) {
-                replicateOnce();
-            } else {
-                signals.poll(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+        try (heartbeatStream) {
+            while (isRunning()) {
+                if (shouldSendAppendEntries() || sentCommitIndex < announcedCommitIndex) {
+                    idleHeartbeat = null;
+                    replicateOnce();
+                } else if (idleHeartbeat == null) {
+                    signals.poll(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+                } else if (signals.poll(MAX_IDLE_MS, TimeUnit.MILLISECONDS) == null) {
+                    triggerHeartbeat();
+                }
             }
+        }
+    }
+
+    /** Call this twice in each minimum election timeout. Does not block. */
+    void repeatHeartbeat() {
+        AppendEntriesRequestProto heartbeat = idleHeartbeat;
+        if (heartbeat == null) {
+            return;
+        }
+        // Ratis would otherwise step down. No read relies on this time: freshness is proved by a committed entry.
+        getFollower().updateLastRpcResponseTime();
+        try {
+            transport.sendOneWay(heartbeatStream, heartbeat);
+        } catch (IOException _) {
+            triggerHeartbeat();
         }
     }
 
@@ -221,6 +253,8 @@ final class FollowerAppender extends LogAppenderBase {
                 } else if (previous != null && getLeaderState().isFollowerBootstrapping(follower)) {
                     // A new member that caught up in an earlier attempt gets no entry from an idle leader.
                     follower.updateMatchIndex(Math.min(previous.getIndex(), reply.getFollowerCommit()));
+                } else if (reply.getFollowerCommit() == getRaftLog().getNextIndex() - 1 && !isLeaderUnreachable) {
+                    idleHeartbeat = request;
                 }
             }
             case INCONSISTENCY -> {

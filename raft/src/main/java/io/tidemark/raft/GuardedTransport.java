@@ -216,6 +216,11 @@ final class GuardedTransport implements RaftServerRpc {
                 .orTimeout(DATA_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
     }
 
+    /** Does not block. */
+    void sendOneWay(HeartbeatStream stream, AppendEntriesRequestProto heartbeat) throws IOException {
+        stream.sendHeartbeat(context.getChannel(getRecipient(heartbeat.getServerRequest())), wrapRequest(heartbeat));
+    }
+
     private interface WaitListener {
         /** Called after each {@code LIVENESS_INTERVAL} without a reply. */
         void handleWait(boolean hasProgressed);

@@ -32,11 +32,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes a leader step down if it sends heartbeats but cannot serve its group. Each condition compares the leader with its
  * followers, so load that slows all members causes no election. Time is counted in checks, so a pause of this process
- * does not count. One thread runs the checks of all groups, so a check never blocks.
+ * does not count. One thread runs the checks of all groups, so a check never blocks. It also sends the heartbeats of
+ * idle groups, which then share their socket writes.
  */
 final class LeadershipMonitor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeadershipMonitor.class);
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+    private static final Duration CHECK_INTERVAL = RatisProperties.MIN_ELECTION_TIMEOUT.dividedBy(2);
     /** A follower probes its leader this many checks after the latest reply, and then at each check until the next one. */
     private static final int PROBE_INTERVAL_CHECK_COUNT = 4;
 
@@ -146,6 +147,9 @@ final class LeadershipMonitor implements AutoCloseable {
 
     private void runCheck() {
         long term = division.getInfo().getCurrentTerm();
+        // A leader with a low disk needs replies, which have the state of the followers' disks.
+        listRunningAppenders()
+                .forEach(isDiskLow ? FollowerAppender::triggerHeartbeat : FollowerAppender::repeatHeartbeat);
         probeLeader(term);
         if ((checkNumber++ % DISK_INTERVAL_CHECK_COUNT == 0 || isDiskLow) && diskCheck.isDone()) {
             diskCheck = CompletableFuture.runAsync(

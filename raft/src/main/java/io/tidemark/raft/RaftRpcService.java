@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -74,6 +75,26 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
                                 .setIsLeaderUnreachable(member.isLeaderUnreachable())
                                 .setHasDiskSpace(member.hasDiskSpace())
                                 .build()));
+    }
+
+    @Override
+    public StreamObserver<RatisMessage> streamHeartbeats(StreamObserver<RatisMessage> observer) {
+        // Only a failure completes the result, so no reply is sent.
+        return CallStreams.serveStream(
+                observer, request -> handleHeartbeat(request).thenCompose(_ -> new CompletableFuture<>()));
+    }
+
+    private CompletableFuture<Void> handleHeartbeat(RatisMessage request) {
+        return runHandler(
+                request.getGroupName(),
+                request.getMembership(),
+                member -> member.handleAppend(AppendEntriesRequestProto.parseFrom(
+                                request.getPayload().toByteArray()))
+                        .thenAccept(reply -> {
+                            if (reply.getResult() != AppendResult.SUCCESS || member.isLeaderUnreachable()) {
+                                throw new IllegalStateException("The next heartbeat needs a reply");
+                            }
+                        }));
     }
 
     @Override

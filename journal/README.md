@@ -75,6 +75,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Filters whose cost follows the candidates](attribute-index.md)
 - [Checking filter types](field-types.md)
 - [Sorting every attribute type](sort-order.md)
+- [Decimals, string ranges, several sort keys and intervals](attribute-features.md)
 - [The built-in embedding's default weight](default-weights.md)
 - [Text conditions in the vector lane](hybrid-conditions.md)
 

@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import Any, Literal, NotRequired, TypedDict
 
-AttributeValue = str | int | bool | list[str]
+AttributeValue = str | int | float | bool | list[str] | list[int]
 Analyzer = Literal["multilingual", "multilingual_english", "standard", "english"]
 VersionUnit = Literal["milliseconds", "microseconds"]
 Filter = Mapping[str, Any]
@@ -74,6 +74,11 @@ class Sort(TypedDict):
     order: NotRequired[Literal["desc", "asc"]]
 
 
+class Facet(TypedDict):
+    field: str
+    interval: NotRequired[float]
+
+
 class LaneWeights(TypedDict, total=False):
     keyword: float
     vector: float
@@ -98,9 +103,9 @@ class SearchOptions(ScanOptions, total=False):
     exclusions: bool
     prefix: bool
     count: bool
-    facets: Sequence[str]
+    facets: Sequence[str | Facet]
     facet_limit: int
-    sort: Sort
+    sort: Sort | Sequence[Sort]
     weights: LaneWeights
     highlight: bool | HighlightOptions
     explain: bool
@@ -165,7 +170,7 @@ class Hit(_StoredFields):
 
 
 class FacetCount(TypedDict):
-    value: str | int | bool
+    value: str | int | float | bool
     count: int
 
 

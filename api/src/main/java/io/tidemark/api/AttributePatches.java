@@ -31,8 +31,10 @@ public final class AttributePatches {
      */
     public static int measureSize(Attributes attributes) {
         long valueCount = attributes.getEntriesList().stream()
-                .mapToLong(attribute ->
-                        Math.max(1, attribute.getValue().getStringList().getValuesCount()))
+                .mapToLong(attribute -> Math.max(
+                        1,
+                        attribute.getValue().getStringList().getValuesCount()
+                                + attribute.getValue().getIntegerList().getValuesCount()))
                 .sum();
         long scaledBytes = Math.ceilDiv(
                 (long) attributes.getSerializedSize() * MAX_PATCHED_VALUE_COUNT, MAX_PATCHED_ATTRIBUTE_BYTES);

@@ -3,20 +3,23 @@ package io.tidemark.api;
 import io.tidemark.api.proto.Value;
 import java.util.StringJoiner;
 
-/** A set of attribute types as the bits of an int. An array, even an empty one, has the type of its elements. */
+/** A set of attribute types as the bits of an int. An array has the type of its elements. */
 public final class AttributeTypes {
     public static final int NONE = 0;
     public static final int STRING = 1;
-    public static final int INTEGER = 2;
+    public static final int NUMBER = 2;
     public static final int BOOLEAN = 4;
-    public static final int ALL = STRING | INTEGER | BOOLEAN;
+    public static final int ALL = STRING | NUMBER | BOOLEAN;
+
+    /** Shows that a document has the field, but is no type: it conflicts with no operand. */
+    public static final int EMPTY_ARRAY = 8;
 
     private AttributeTypes() {}
 
     public static int getType(Value.KindCase kind) {
         return switch (kind) {
             case STRING_VALUE, STRING_LIST -> STRING;
-            case INTEGER_VALUE -> INTEGER;
+            case INTEGER_VALUE, DECIMAL_VALUE, INTEGER_LIST -> NUMBER;
             case BOOLEAN_VALUE -> BOOLEAN;
             case KIND_NOT_SET -> NONE;
         };
@@ -28,8 +31,8 @@ public final class AttributeTypes {
         if ((types & STRING) != 0) {
             names.add("string");
         }
-        if ((types & INTEGER) != 0) {
-            names.add("integer");
+        if ((types & NUMBER) != 0) {
+            names.add("integer or decimal");
         }
         if ((types & BOOLEAN) != 0) {
             names.add("boolean");

@@ -4,7 +4,19 @@ package io.tidemark.api;
 public final class FacetLimits {
     private static final int MAX_STRING_BYTES = 4 << 20;
 
+    private static final int MAX_INTERVAL_COUNT = 10_000;
+
     private FacetLimits() {}
+
+    /** Throws {@code invalid_request} if the non-empty intervals so far are too many. */
+    public static void checkIntervals(String field, int intervalCount) {
+        if (intervalCount > MAX_INTERVAL_COUNT) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "'facets' field '" + field + "' has more than the limit of " + MAX_INTERVAL_COUNT
+                            + " intervals among the matches; raise 'interval', or narrow the filter");
+        }
+    }
 
     /** Throws {@code invalid_request} if the distinct values so far are too many, or their strings too large. */
     public static void checkFacet(String field, int valueCount, long stringBytes) {

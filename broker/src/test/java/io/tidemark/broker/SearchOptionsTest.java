@@ -78,7 +78,7 @@ class SearchOptionsTest extends BrokerFixture {
     void mergesFieldTypesOverReadersWithinTheSearchRound() throws IOException {
         long commitTs = loadDocuments(20, 1);
         replaceReaders(ALL_PARTITIONS.stream().map(List::of).toList());
-        Map<Integer, Integer> typesByPartition = Map.of(1, AttributeTypes.STRING, 4, AttributeTypes.INTEGER);
+        Map<Integer, Integer> typesByPartition = Map.of(1, AttributeTypes.STRING, 4, AttributeTypes.NUMBER);
         List<FakeReader> readers =
                 Stream.concat(keywordReaders.stream(), vectorReaders.stream()).toList();
         readers.forEach(reader -> reader.interceptor = (query, response) -> response.toBuilder()

@@ -112,7 +112,7 @@ public final class ImportCommand implements Callable<Integer> {
             names = "--attribute",
             paramLabel = "NAME:TYPE",
             description =
-                    "Converts a column to string, integer, boolean, list, split (at commas only) or timestamp. Other CSV columns become strings.")
+                    "Converts a column to string, integer, decimal, integers (a list), boolean, list, split (at commas only) or timestamp. Other CSV columns become strings.")
     private List<String> attributes = new ArrayList<>();
 
     @Option(names = "--ignore-column", paramLabel = "NAME", description = "A column or field to leave out; repeatable.")

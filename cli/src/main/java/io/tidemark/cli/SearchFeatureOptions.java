@@ -1,13 +1,18 @@
 package io.tidemark.cli;
 
 import io.tidemark.client.DenseVector;
+import io.tidemark.client.Facet;
 import io.tidemark.client.HighlightOptions;
 import io.tidemark.client.Json;
 import io.tidemark.client.LaneWeights;
 import io.tidemark.client.MatchMode;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.Sort;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
@@ -39,14 +44,21 @@ final class SearchFeatureOptions {
     @Option(names = "--facet", paramLabel = "FIELD", description = "Counts the values of an attribute; repeatable.")
     private @Nullable List<String> facets;
 
+    @Option(
+            names = "--facet-interval",
+            paramLabel = "FIELD=WIDTH",
+            description = "Counts the numbers of an attribute in intervals; repeatable.")
+    private Map<String, BigDecimal> facetIntervals = new LinkedHashMap<>();
+
     @Option(names = "--facet-limit", paramLabel = "COUNT", description = "Values for each facet. Default: 10.")
     private @Nullable Integer facetLimit;
 
     @Option(
             names = "--sort",
             paramLabel = "FIELD",
-            description = "Orders keyword matches by an attribute, highest first.")
-    private @Nullable String sortField;
+            description =
+                    "Orders keyword matches by an attribute, highest first; FIELD:asc and FIELD:desc set the order. Up to three times.")
+    private List<String> sortKeys = new ArrayList<>();
 
     @Option(names = "--ascending", description = "With --sort: lowest first.")
     private boolean isAscending;
@@ -81,10 +93,10 @@ final class SearchFeatureOptions {
 
     /** Throws {@link IllegalArgumentException} if the options are invalid. */
     SearchRequest applyTo(SearchRequest request) {
-        if (isAscending && sortField == null) {
+        if (isAscending && sortKeys.isEmpty()) {
             throw new IllegalArgumentException("--ascending needs --sort");
         }
-        return (facetLimit == null ? request : request.withFacetLimit(facetLimit))
+        SearchRequest result = (facetLimit == null ? request : request.withFacetLimit(facetLimit))
                 .withSearchFields(searchFields)
                 .withMatch(match)
                 .withPhrases(hasPhrases)
@@ -92,8 +104,10 @@ final class SearchFeatureOptions {
                 .withPrefix(hasPrefix)
                 .withCount(hasCount)
                 .withFacets(facets)
-                .withSort(
-                        sortField == null ? null : isAscending ? Sort.ascending(sortField) : Sort.descending(sortField))
+                .withSort(sortKeys.stream()
+                        .map(this::parseSortKey)
+                        .reduce(Sort::thenBy)
+                        .orElse(null))
                 .withWeights(
                         keywordWeight == null && vectorWeight == null
                                 ? null
@@ -102,6 +116,16 @@ final class SearchFeatureOptions {
                 .withFields(fields)
                 .withHighlight(hasHighlight ? HighlightOptions.DEFAULT : null)
                 .withExplain(hasExplain);
+        for (Map.Entry<String, BigDecimal> interval : facetIntervals.entrySet()) {
+            result = result.plusFacet(new Facet(interval.getKey(), interval.getValue()));
+        }
+        return result;
+    }
+
+    private Sort parseSortKey(String key) {
+        boolean hasOrder = key.endsWith(":asc") || key.endsWith(":desc");
+        String field = hasOrder ? key.substring(0, key.lastIndexOf(':')) : key;
+        return (hasOrder ? key.endsWith(":asc") : isAscending) ? Sort.ascending(field) : Sort.descending(field);
     }
 
     private @Nullable DenseVector parseVector() {

@@ -1,5 +1,6 @@
 package io.tidemark.verifier;
 
+import io.tidemark.client.Facet;
 import io.tidemark.client.Filter;
 import io.tidemark.client.HighlightOptions;
 import io.tidemark.client.LaneWeights;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +24,11 @@ record SearchGenerator(RandomValues values) {
     private static final List<String> FIELDS =
             List.of("text", "attributes", "attributes.status", "attributes.mixed", "attributes.missing");
     private static final List<Double> WEIGHTS = List.of(0.3, 1.0, 2.0, 1000.0);
+    private static final List<String> ATTRIBUTES =
+            List.of("priority", "updated", "status", "tags", "mixed", "amount", "sparse", "missing");
+    private static final List<Object> STRING_BOUNDS =
+            List.of("", "1", "a".repeat(64), "a".repeat(70) + "b", "a".repeat(71), "b", "open", "tag-2", "ｚ");
+    private static final List<Number> INTERVALS = List.of(1L, 7L, 100L, 0.1, 2.5, Long.MAX_VALUE);
     private static final List<Filter> FILTERS = List.of(
             new Filter.Equal("status", "open"),
             new Filter.In("tags", List.of("tag-1", "tag-2")),
@@ -45,7 +52,7 @@ record SearchGenerator(RandomValues values) {
                 .withVector(values.pickVector())
                 .withLimit(values.pickElement(List.of(3, 10, 10, 30)))
                 .withExact(values.drawChance(0.7))
-                .withFilter(values.drawChance(0.3) ? values.pickElement(FILTERS) : null);
+                .withFilter(values.drawChance(0.3) ? generateFilter() : null);
         if (!usesFeatures) {
             return addSearchFields(addWeights(request));
         }
@@ -86,7 +93,7 @@ record SearchGenerator(RandomValues values) {
 
     private SearchRequest addKeywordFeatures(SearchRequest request) {
         boolean hasFacets = values.drawChance(0.25);
-        return request.withMatch(
+        SearchRequest result = request.withMatch(
                         values.pickElement(List.of(MatchMode.ANY, MatchMode.ANY, MatchMode.ALL, MatchMode.FILTER)))
                 .withPhrases(values.drawChance(0.6))
                 .withExclusions(values.drawChance(0.6))
@@ -94,13 +101,42 @@ record SearchGenerator(RandomValues values) {
                 .withCount(values.drawChance(0.3))
                 .withFacets(hasFacets ? values.pickSubset(WriteGenerator.ATTRIBUTE_NAMES) : null)
                 .withFacetLimit(values.pickElement(List.of(2, 10, 100)))
-                .withSort(
-                        values.drawChance(0.2)
-                                ? new Sort(
-                                        values.pickElement(List.of(
-                                                "priority", "updated", "status", "tags", "mixed", "sparse", "missing")),
-                                        values.pickElement(List.of(Sort.Order.values())))
-                                : null);
+                .withSort(values.drawChance(0.3) ? generateSort() : null);
+        if (!hasFacets && values.drawChance(0.2)) {
+            for (String field : values.pickSubset(ATTRIBUTES)) {
+                result = result.plusFacet(new Facet(field, values.pickElement(INTERVALS)));
+            }
+        }
+        return result;
+    }
+
+    private Sort generateSort() {
+        return Stream.generate(() ->
+                        new Sort(values.pickElement(ATTRIBUTES), values.pickElement(List.of(Sort.Order.values()))))
+                .limit(values.drawInteger(1, 4))
+                .reduce(Sort::thenBy)
+                .orElseThrow();
+    }
+
+    private Filter generateFilter() {
+        return switch (values.drawInteger(0, 8)) {
+            case 0 -> new Filter.Exists(values.pickElement(ATTRIBUTES), values.drawChance(0.5));
+            case 1 -> generateRange(List.of("amount", "mixed", "priority"), WriteGenerator.NUMBERS);
+            case 2 -> generateRange(List.of("mixed", "status", "tags"), STRING_BOUNDS);
+            case 3 -> new Filter.In("amount", values.pickSubset(WriteGenerator.NUMBERS));
+            default -> values.pickElement(FILTERS);
+        };
+    }
+
+    private Filter generateRange(List<String> fields, List<Object> bounds) {
+        int boundMask = values.pickElement(List.of(1, 2, 4, 8, 5, 6, 9, 10));
+        IntFunction<@Nullable Object> pickBound = bit -> (boundMask & bit) == 0 ? null : values.pickElement(bounds);
+        return new Filter.Range(
+                values.pickElement(fields),
+                pickBound.apply(1),
+                pickBound.apply(2),
+                pickBound.apply(4),
+                pickBound.apply(8));
     }
 
     /** Most searches have equal weights, because the default leaves few hits of the vector lane on a page. */

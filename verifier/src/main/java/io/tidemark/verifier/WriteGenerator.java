@@ -16,7 +16,31 @@ import org.jspecify.annotations.Nullable;
 /** One client's random writes. Ids are skewed, so that some documents change many times a second. */
 record WriteGenerator(RandomValues values) {
     static final int DOCUMENT_ID_COUNT = 3000;
-    static final List<String> ATTRIBUTE_NAMES = List.of("status", "priority", "tags", "updated", "mixed");
+    static final List<String> ATTRIBUTE_NAMES = List.of("status", "priority", "tags", "updated", "mixed", "amount");
+
+    /** Numbers that a conversion between int64 and float64 would confuse. */
+    static final List<Object> NUMBERS = List.of(
+            -Double.MAX_VALUE,
+            Math.nextDown(-0x1p63),
+            -0x1p63,
+            Long.MIN_VALUE,
+            Long.MIN_VALUE + 1,
+            -1.5,
+            -1L,
+            -0.5,
+            -0.0,
+            0L,
+            Double.MIN_VALUE,
+            0.3,
+            1L,
+            1.0,
+            1.5,
+            2L,
+            0x1p53,
+            (1L << 53) + 1,
+            Long.MAX_VALUE,
+            0x1p63,
+            1e300);
 
     /** Only these often replaced documents can have the attribute "sparse", so its types differ between snapshots. */
     private static final List<String> SPARSE_IDS = List.of(formatId(0), formatId(1), formatId(2));
@@ -26,6 +50,8 @@ record WriteGenerator(RandomValues values) {
     private static final List<Object> MIXED_VALUES = List.of(
             true,
             false,
+            0.5,
+            List.of(1L, -7L, 1L),
             Long.MIN_VALUE,
             -1L,
             1L,
@@ -133,6 +159,10 @@ record WriteGenerator(RandomValues values) {
             case "status" -> values.pickElement(List.of("open", "pending", "closed"));
             case "priority" -> (long) values.drawInteger(0, 5);
             case "tags" -> List.of("tag-" + values.drawInteger(0, 4), "tag-" + values.drawInteger(4, 8));
+            case "amount" ->
+                values.drawChance(0.7)
+                        ? values.pickElement(NUMBERS)
+                        : values.pickSubset(List.of(2L, Long.MAX_VALUE, -1L, 0L, 1L, Long.MIN_VALUE, 2L));
             case "updated" -> (long) values.drawInteger(-1000, 1000);
             default -> values.pickElement(MIXED_VALUES);
         };

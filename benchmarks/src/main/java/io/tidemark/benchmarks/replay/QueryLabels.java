@@ -44,6 +44,7 @@ public record QueryLabels(String collection, String queryClass, String filterFie
         return switch (filter) {
             case Filter.Equal equal -> Stream.of(equal.field());
             case Filter.In in -> Stream.of(in.field());
+            case Filter.Exists exists -> Stream.of(exists.field());
             case Filter.Range range -> Stream.of(range.field());
             case Filter.And and -> and.and().stream().flatMap(QueryLabels::listFields);
             case Filter.Or or -> or.or().stream().flatMap(QueryLabels::listFields);

@@ -39,10 +39,11 @@ public final class ParsedRequestSizes {
     private static long estimateFilterBytes(Filter filter) {
         long operandBytes = switch (filter.getKindCase()) {
             case IN -> VALUE_BYTES * filter.getIn().getValuesCount();
+
             case AND -> estimateChildrenBytes(filter.getAnd());
             case OR -> estimateChildrenBytes(filter.getOr());
             case NOT -> estimateFilterBytes(filter.getNot());
-            case RANGE, KIND_NOT_SET -> 0;
+            case RANGE, STRING_RANGE, EXISTS, KIND_NOT_SET -> 0;
         };
         return CONDITION_BYTES + operandBytes;
     }

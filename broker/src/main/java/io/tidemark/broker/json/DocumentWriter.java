@@ -85,6 +85,14 @@ public final class DocumentWriter {
                 value.getStringList().getValuesList().forEach(json::writeString);
                 json.writeEndArray();
             }
+            case DECIMAL_VALUE -> json.writeNumber(value.getDecimalValue());
+            case INTEGER_LIST -> {
+                json.writeStartArray();
+                for (long element : value.getIntegerList().getValuesList()) {
+                    json.writeNumber(element);
+                }
+                json.writeEndArray();
+            }
             case KIND_NOT_SET -> json.writeNull();
         }
     }

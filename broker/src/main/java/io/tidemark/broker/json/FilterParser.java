@@ -1,10 +1,14 @@
 package io.tidemark.broker.json;
 
 import io.tidemark.api.Limits;
+import io.tidemark.api.NumberRange;
+import io.tidemark.api.Numbers;
+import io.tidemark.api.StringRange;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,16 +31,23 @@ public final class FilterParser {
         return new FilterParser(input).readCondition(1);
     }
 
-    /** Reads a string, integer or boolean; {@code expected} describes the alternatives for a refusal. */
+    /** Reads a string, number or boolean; {@code expected} describes the alternatives for a refusal. */
     public static Value readScalar(JsonInput input, String expected) {
         Value.Builder value = Value.newBuilder();
         switch (input.getToken()) {
             case VALUE_STRING -> value.setStringValue(input.readString());
             case VALUE_NUMBER_INT -> value.setIntegerValue(input.readInteger());
+            case VALUE_NUMBER_FLOAT -> value.setDecimalValue(input.readDecimal());
             case VALUE_TRUE, VALUE_FALSE -> value.setBooleanValue(input.readBoolean());
             default -> throw input.refuseType(expected);
         }
         return value.build();
+    }
+
+    /** As {@link #readScalar}, with a number {@link Numbers normalized}. */
+    public static Value readOperand(JsonInput input, String expected) {
+        Value value = readScalar(input, expected);
+        return value.hasDecimalValue() ? Numbers.normalizeDecimal(value.getDecimalValue()) : value;
     }
 
     private Filter readCondition(int depth) {
@@ -53,6 +64,7 @@ public final class FilterParser {
         String field = null;
         List<Value> values = null;
         Bounds bounds = null;
+        Boolean exists = null;
         int operatorCount = 0;
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
             if (input.isNull() && BOUND_NAMES.contains(name)) {
@@ -73,36 +85,59 @@ public final class FilterParser {
                         operatorCount--;
                     }
                     countValue();
-                    bounds = bounds.addBound(name, input.readInteger());
+                    bounds = readBound(name, bounds);
+                }
+                case "exists" -> {
+                    countValue();
+                    exists = input.readBoolean();
                 }
                 case "and" -> filter.setAnd(readChildren(depth));
                 case "or" -> filter.setOr(readChildren(depth));
                 case "not" -> filter.setNot(readCondition(depth + 1));
-                default -> throw input.refuseField("field, eq, in, gt, gte, lt, lte, and, or or not");
+                default -> throw input.refuseField("field, eq, in, gt, gte, lt, lte, exists, and, or or not");
             }
         }
         if (operatorCount != 1) {
-            throw input.refuseValue("must have exactly one of eq, in, a range (gt, gte, lt, lte), and, or, not;"
+            throw input.refuseValue("must have exactly one of eq, in, a range (gt, gte, lt, lte), exists, and, or, not;"
                     + " combine conditions with 'and'");
         }
-        return completeCondition(filter, field, values, bounds);
-    }
-
-    private Filter completeCondition(
-            Filter.Builder filter, @Nullable String field, @Nullable List<Value> values, @Nullable Bounds bounds) {
-        if (field != null && values != null) {
-            filter.setIn(Filter.In.newBuilder().setField(field).addAllValues(values));
-        } else if (field != null && bounds != null) {
-            filter.setRange(Filter.Range.newBuilder()
-                    .setField(field)
-                    .setMinimum(bounds.minimum())
-                    .setMaximum(bounds.maximum()));
-        } else if (field != null) {
-            throw input.refuseValue("must not have 'field' beside and, or or not; move it into the inner condition");
-        } else if (values != null || bounds != null) {
+        if (filter.getKindCase() != Filter.KindCase.KIND_NOT_SET) {
+            if (field != null) {
+                throw input.refuseValue(
+                        "must not have 'field' beside and, or or not; move it into the inner condition");
+            }
+            return filter.build();
+        }
+        if (field == null) {
             throw input.refuseValue("lacks 'field'; name the attribute to compare");
         }
-        return filter.build();
+        if (values != null) {
+            return filter.setIn(Filter.In.newBuilder().setField(field).addAllValues(values))
+                    .build();
+        }
+        if (bounds != null) {
+            return bounds.toFilter(field);
+        }
+        Filter hasField = filter.setExists(field).build();
+        return Objects.equals(exists, true)
+                ? hasField
+                : Filter.newBuilder().setNot(hasField).build();
+    }
+
+    private Bounds readBound(String operator, Bounds bounds) {
+        String expected = bounds.numbers() == null
+                ? "a string, like the other bound"
+                : bounds.strings() == null ? "a number, like the other bound" : "an integer, a decimal or a string";
+        Value bound = readOperand(input, expected);
+        boolean isLower = operator.startsWith("g");
+        boolean isInclusive = operator.endsWith("e");
+        if (bounds.numbers() != null && Numbers.isNumber(bound)) {
+            return new Bounds(bounds.numbers().addBound(bound, isLower, isInclusive), null);
+        }
+        if (bounds.strings() != null && bound.hasStringValue()) {
+            return new Bounds(null, bounds.strings().addBound(bound.getStringValueBytes(), isLower, isInclusive));
+        }
+        throw input.refuseType(expected);
     }
 
     private Filter.Children.Builder readChildren(int depth) {
@@ -125,7 +160,7 @@ public final class FilterParser {
 
     private Value readValue() {
         countValue();
-        return readScalar(input, "a string, an integer or a boolean");
+        return readOperand(input, "a string, a number or a boolean");
     }
 
     private void countValue() {
@@ -135,18 +170,15 @@ public final class FilterParser {
         }
     }
 
-    /** Inclusive bounds. */
-    private record Bounds(long minimum, long maximum) {
-        static final Bounds UNBOUNDED = new Bounds(Long.MIN_VALUE, Long.MAX_VALUE);
-        static final Bounds EMPTY = new Bounds(Long.MAX_VALUE, Long.MIN_VALUE);
+    /** The first bound decides the type of a range, and makes the other component null. */
+    private record Bounds(
+            @Nullable NumberRange numbers, @Nullable StringRange strings) {
+        static final Bounds UNBOUNDED = new Bounds(NumberRange.ALL, StringRange.ALL);
 
-        Bounds addBound(String operator, long operand) {
-            return switch (operator) {
-                case "gt" -> operand == Long.MAX_VALUE ? EMPTY : addBound("gte", operand + 1);
-                case "lt" -> operand == Long.MIN_VALUE ? EMPTY : addBound("lte", operand - 1);
-                case "gte" -> new Bounds(Math.max(minimum, operand), maximum);
-                default -> new Bounds(minimum, Math.min(maximum, operand));
-            };
+        Filter toFilter(String field) {
+            return numbers != null
+                    ? numbers.toFilter(field)
+                    : Objects.requireNonNull(strings).toFilter(field);
         }
     }
 }

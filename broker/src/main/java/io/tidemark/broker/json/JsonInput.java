@@ -234,6 +234,14 @@ public final class JsonInput {
         return ClientVectors.encodeVector(components, count);
     }
 
+    double readDecimal() {
+        double value = parser.getDoubleValue();
+        if (!Double.isFinite(value)) {
+            throw refuseType("a number within the range of float64");
+        }
+        return value;
+    }
+
     public double readNonNegativeNumber(int maximum) {
         if (!getToken().isNumeric() || parser.getDoubleValue() < 0 || parser.getDoubleValue() > maximum) {
             throw refuseType("a number from 0 to " + maximum);

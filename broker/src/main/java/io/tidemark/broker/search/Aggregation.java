@@ -2,6 +2,9 @@ package io.tidemark.broker.search;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.FacetLimits;
+import io.tidemark.api.Numbers;
+import io.tidemark.api.SortKey;
 import io.tidemark.api.proto.Facet;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.Value;
@@ -12,16 +15,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** The counts that a search requests over all matches of the keyword lane. {@code facetFields} are distinct. */
-public record Aggregation(boolean countsMatches, List<String> facetFields, int facetLimit) {
-    static final Aggregation NONE = new Aggregation(false, List.of(), 0);
+/** The counts that a search requests over all matches of the keyword lane. {@code facetFields} are distinct, and include the keys of {@code facetIntervals}. */
+public record Aggregation(
+        boolean countsMatches, List<String> facetFields, Map<String, Value> facetIntervals, int facetLimit) {
+    static final Aggregation NONE = new Aggregation(false, List.of(), Map.of(), 0);
 
     private static final Comparator<Value> VALUE_ORDER = Comparator.comparing(Value::hasStringValue)
-            .thenComparing(Value::hasIntegerValue)
-            .thenComparing(Value::getBooleanValue)
-            .thenComparingLong(Value::getIntegerValue)
-            .thenComparing(Value::getStringValueBytes, ByteString.unsignedLexicographicalComparator());
+            .thenComparing(Numbers::isNumber)
+            .thenComparing(Value::getStringValueBytes, ByteString.unsignedLexicographicalComparator())
+            .thenComparing(value -> SortKey.fromValue(value, true), SortKey.getOrder(true));
     private static final Comparator<FacetCount> FACET_ORDER =
             Comparator.comparingLong(FacetCount::count).reversed().thenComparing(FacetCount::value, VALUE_ORDER);
 
@@ -41,11 +45,18 @@ public record Aggregation(boolean countsMatches, List<String> facetFields, int f
         for (int index = 0; index < facetFields.size(); index++) {
             Facet facet =
                     FacetMerger.parseFacet(index < hits.getFacetsCount() ? hits.getFacets(index) : ByteString.EMPTY);
-            facets.put(
-                    facetFields.get(index),
-                    IntStream.range(0, facet.getValuesCount())
-                            .mapToObj(i -> new FacetCount(facet.getValues(i), facet.getCounts(i)))
-                            .collect(Comparators.least(facetLimit, FACET_ORDER)));
+            String field = facetFields.get(index);
+            Stream<FacetCount> counts = IntStream.range(0, facet.getValuesCount())
+                    .mapToObj(i -> new FacetCount(facet.getValues(i), facet.getCounts(i)));
+            if (facetIntervals.containsKey(field)) {
+                FacetLimits.checkIntervals(field, facet.getValuesCount());
+                facets.put(
+                        field,
+                        counts.sorted(Comparator.comparing(FacetCount::value, VALUE_ORDER))
+                                .toList());
+            } else {
+                facets.put(field, counts.collect(Comparators.least(facetLimit, FACET_ORDER)));
+            }
         }
         return new Counts(countsMatches ? OptionalLong.of(hits.getMatchCount()) : OptionalLong.empty(), facets);
     }

@@ -98,16 +98,18 @@ final class CursorCodec {
     }
 
     String encodeCursor(Cursor cursor) {
+        boolean hasPlainKey =
+                cursor.lastHit().getSortDecimal() == 0 && !cursor.lastHit().hasNextSortKey();
         byte format = switch (cursor.lastHit().getSortKeyCase()) {
-            case SORTKEY_NOT_SET -> PLAIN_FORMAT;
-            case SORT_VALUE -> SORT_VALUE_FORMAT;
+            case SORTKEY_NOT_SET -> hasPlainKey ? PLAIN_FORMAT : MESSAGE_FORMAT;
+            case SORT_VALUE -> hasPlainKey ? SORT_VALUE_FORMAT : MESSAGE_FORMAT;
             case SORT_STRING, SORT_BOOLEAN -> MESSAGE_FORMAT;
         };
         ByteString tail = format == MESSAGE_FORMAT
                 ? cursor.lastHit().toByteString()
                 : cursor.lastHit().getId();
         byte[] statistics = cursor.statistics().toByteArray();
-        boolean hasSortValue = cursor.lastHit().hasSortValue();
+        boolean hasSortValue = format == SORT_VALUE_FORMAT;
         ByteBuffer buffer = ByteBuffer.allocate(FIXED_BYTES
                         + statistics.length
                         + (hasSortValue ? Long.BYTES : 0)

@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.FieldProbe;
 import io.tidemark.api.proto.Filter;
+import io.tidemark.api.proto.Sort;
 import io.tidemark.api.proto.Value;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,8 +23,8 @@ record FieldCheck(List<FieldProbe> probes) {
         if (request.filter() != null) {
             addOperandTypes(request.filter(), operandTypes);
         }
-        if (request.sort() != null) {
-            operandTypes.putIfAbsent(request.sort().getField(), AttributeTypes.NONE);
+        for (Sort sort = request.sort(); sort != null; sort = sort.hasNext() ? sort.getNext() : null) {
+            operandTypes.putIfAbsent(sort.getField(), AttributeTypes.NONE);
         }
         for (String field : request.response().aggregation().facetFields()) {
             operandTypes.putIfAbsent(field, AttributeTypes.NONE);
@@ -49,7 +50,7 @@ record FieldCheck(List<FieldProbe> probes) {
             int types = foundTypes.get(index);
             if (types == AttributeTypes.NONE) {
                 unknownFields.add(probe.getField());
-            } else if ((types & probe.getExpectedTypes()) == 0) {
+            } else if (types != AttributeTypes.EMPTY_ARRAY && (types & probe.getExpectedTypes()) == 0) {
                 throw new TidemarkException(
                         ErrorCode.INVALID_REQUEST,
                         "'filter' compares field '" + probe.getField() + "' with type "
@@ -72,7 +73,11 @@ record FieldCheck(List<FieldProbe> probes) {
                 operandTypes.merge(filter.getIn().getField(), types, (left, right) -> left | right);
             }
             case RANGE ->
-                operandTypes.merge(filter.getRange().getField(), AttributeTypes.INTEGER, (left, right) -> left | right);
+                operandTypes.merge(filter.getRange().getField(), AttributeTypes.NUMBER, (left, right) -> left | right);
+            case STRING_RANGE ->
+                operandTypes.merge(
+                        filter.getStringRange().getField(), AttributeTypes.STRING, (left, right) -> left | right);
+            case EXISTS -> operandTypes.putIfAbsent(filter.getExists(), AttributeTypes.NONE);
             case AND -> filter.getAnd().getFiltersList().forEach(child -> addOperandTypes(child, operandTypes));
             case OR -> filter.getOr().getFiltersList().forEach(child -> addOperandTypes(child, operandTypes));
             case NOT -> addOperandTypes(filter.getNot(), operandTypes);

@@ -147,7 +147,7 @@ final class LaneRanking {
     private List<LaneHit> repeatAtFullDepth() {
         read.getCounters().countSecondRound(lane);
         if (query.hasKeyword()) {
-            query.getKeywordBuilder().clearFacetFields().clearReturnsMatchCount();
+            query.getKeywordBuilder().clearFacetFields().clearFacetIntervals().clearReturnsMatchCount();
         }
         ReaderResponse response =
                 startRound(query.clearPartitionCount().clearFieldProbes()).awaitResult();
@@ -204,6 +204,7 @@ final class LaneRanking {
         if (request.parsedQuery().conditions() != null) {
             builder.setConditions(request.parsedQuery().conditions());
         }
+        aggregation.facetIntervals().forEach(builder::putFacetIntervals);
         if (request.sort() != null) {
             builder.setSort(request.sort());
         }

@@ -51,7 +51,7 @@ class RequestParserTest {
             {"query": "a", "filter": {"field": "f", "or": []}}       | 'filter' must not have 'field'
             {"query": "a", "filter": {"or": [{"eq": 1}]}}            | 'filter.or[0]' lacks 'field'
             {"query": "a", "filter": {"field": "f", "in": [1, null]}} | 'filter.in[1]' must be a string
-            {"query": "a", "filter": {"not": {"field": "f", "gt": 1.5}}} | 'filter.not.gt' must be an integer
+            {"query": "a", "filter": {"not": {"field": "f", "gt": true}}} | 'filter.not.gt' must be an integer
             {"query": "a", "match": "some"}                          | 'match' must be any, all or filter
             {"query": "a", "mode": "vector", "prefix": true}         | 'prefix' needs the keyword lane
             {"query": "a", "mode": "hybrid", "sort": {"field": "f"}} | 'sort' orders keyword matches
@@ -77,9 +77,9 @@ class RequestParserTest {
             {"id": "\\ud800", "text": ""}                         | 'upserts[0].id' is not valid Unicode
             {"id": "deleted", "text": ""}                         | 'deletes[0]' repeats the id 'deleted'
             {"id": "a", "text": "", "title": ""}                  | Unknown field 'upserts[0].title'
-            {"id": "a", "text": "", "attributes": {"n": 1e3}}     | 'upserts[0].attributes.n' must be a string, an integer
+            {"id": "a", "text": "", "attributes": {"n": 1e999}}   | 'upserts[0].attributes.n' must be a number within the range
             {"id": "a", "text": "", "attributes": {"n": {}}}      | but is an object
-            {"id": "a", "text": "", "attributes": {"n": [1]}}     | 'upserts[0].attributes.n[0]' must be a string
+            {"id": "a", "text": "", "attributes": {"n": [true]}}  | 'upserts[0].attributes.n[0]' must be a string
             {"id": "a", "text": "", "attributes": {"n": 1, "n": null}} | "n"
             {"id": "a", "text": "", "attributes": {"\\ud800": 1}} | surrogate
             {"id": "a", "text": "", "version": -1}                | 'upserts[0].version' must be an integer from 0

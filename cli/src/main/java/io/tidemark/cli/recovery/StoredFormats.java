@@ -60,6 +60,8 @@ final class StoredFormats {
                     switch (value.getKindCase()) {
                         case STRING_VALUE -> value.getStringValue();
                         case INTEGER_VALUE -> value.getIntegerValue();
+                        case DECIMAL_VALUE -> value.getDecimalValue();
+                        case INTEGER_LIST -> value.getIntegerList().getValuesList();
                         case BOOLEAN_VALUE -> value.getBooleanValue();
                         case STRING_LIST -> value.getStringList().getValuesList();
                         case KIND_NOT_SET ->

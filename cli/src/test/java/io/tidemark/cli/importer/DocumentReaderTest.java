@@ -242,7 +242,8 @@ class DocumentReaderTest {
                 Arguments.of("id,text\n,a\n", "file:2: 'id' must be a non-empty"),
                 Arguments.of(valid + "{\"id\":\"b\"\n" + valid, "file:3: invalid JSON"),
                 Arguments.of(valid + "{\"id\":\"b\"}", "file:3: there is no field 'text'"),
-                Arguments.of(valid + "{\"id\":\"b\",\"text\":\"\",\"price\":1.5}", "file:3: attribute 'price' is 1.5"),
+                Arguments.of(
+                        valid + "{\"id\":\"b\",\"text\":\"\",\"price\":[1.5]}", "file:3: attribute 'price' is [1.5]"),
                 Arguments.of(valid + "{\"id\":\"" + "x".repeat(513) + "\",\"text\":\"\"}", "file:3: the id's size"));
     }
 

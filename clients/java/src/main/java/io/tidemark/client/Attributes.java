@@ -29,12 +29,21 @@ final class Attributes {
     }
 
     /**
-     * Widens integers to Long, and copies a collection or an array to an immutable list. Unsupported types pass through: the
+     * Widens integers to Long and floats to Double, and copies a collection or an array to an immutable list. Unsupported types pass through: the
      * server refuses them by name.
      */
     static Object normalizeValue(Object value) {
         if (value instanceof Integer number) {
             return number.longValue();
+        }
+        if (value instanceof Float number) {
+            return Double.valueOf(number.toString());
+        }
+        if (value instanceof long[] elements) {
+            return Arrays.stream(elements).boxed().toList();
+        }
+        if (value instanceof int[] elements) {
+            return Arrays.stream(elements).asLongStream().boxed().toList();
         }
         if (value instanceof Collection<?> elements) {
             return elements.stream().map(Attributes::normalizeValue).toList();

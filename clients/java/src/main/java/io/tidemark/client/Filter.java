@@ -24,13 +24,27 @@ public sealed interface Filter {
         }
     }
 
-    /** The field is an integer within every bound that is not null. */
+    /** The field, or one element of it, is within every bound that is not null. The bounds are all numbers or all strings. */
     record Range(
             String field,
-            @Nullable Long gt,
-            @Nullable Long gte,
-            @Nullable Long lt,
-            @Nullable Long lte) implements Filter {}
+            @Nullable Object gt,
+            @Nullable Object gte,
+            @Nullable Object lt,
+            @Nullable Object lte) implements Filter {
+        public Range {
+            gt = normalizeBound(gt);
+            gte = normalizeBound(gte);
+            lt = normalizeBound(lt);
+            lte = normalizeBound(lte);
+        }
+
+        private static @Nullable Object normalizeBound(@Nullable Object bound) {
+            return bound == null ? null : Attributes.normalizeValue(bound);
+        }
+    }
+
+    /** The document has the field, even as an empty array, or lacks it if {@code exists} is false. */
+    record Exists(String field, boolean exists) implements Filter {}
 
     record And(List<Filter> and) implements Filter {
         public And {
@@ -69,6 +83,10 @@ public sealed interface Filter {
         if (keys.equals(Set.of("field", "in"))) {
             return new In(node.get("field").stringValue(), parseElements(node.get("in"), Filter::parseValue));
         }
+        if (keys.equals(Set.of("field", "exists")) && node.get("exists").isBoolean()) {
+            return new Exists(
+                    node.get("field").stringValue(), node.get("exists").booleanValue());
+        }
         if (keys.size() > 1
                 && keys.contains("field")
                 && Set.of("field", "gt", "gte", "lt", "lte").containsAll(keys)) {
@@ -80,7 +98,8 @@ public sealed interface Filter {
                     parseBound(node, "lte"));
         }
         throw new IllegalArgumentException(
-                "filter must have one of and, or, not, or field with eq, in or a range: " + node);
+                "filter must have one of and, or, not, or field with eq, in, exists (true or false) or a range: "
+                        + node);
     }
 
     private static <T> List<T> parseElements(JsonNode array, Function<JsonNode, T> parser) {
@@ -91,19 +110,23 @@ public sealed interface Filter {
     }
 
     private static Object parseValue(JsonNode value) {
-        if (value.isString() || value.isBoolean() || value.isIntegralNumber()) {
+        if (value.isString() || value.isBoolean() || value.isNumber()) {
             return Json.MAPPER.treeToValue(value, Object.class);
         }
-        throw new IllegalArgumentException("filter value must be a string, an integer or a boolean: " + value);
+        throw new IllegalArgumentException("filter value must be a string, a number or a boolean: " + value);
     }
 
-    private static @Nullable Long parseBound(JsonNode node, String name) {
+    private static @Nullable Object parseBound(JsonNode node, String name) {
         JsonNode bound = node.get(name);
         if (bound == null || bound.isNull()) {
             return null;
         }
+        if (bound.isString() || bound.isFloatingPointNumber()) {
+            return parseValue(bound);
+        }
         if (!bound.isIntegralNumber() || !bound.canConvertToLong()) {
-            throw new IllegalArgumentException("filter bound " + name + " must be an integer of 64 bits: " + bound);
+            throw new IllegalArgumentException(
+                    "filter bound " + name + " must be an integer of 64 bits, a decimal or a string: " + bound);
         }
         return bound.longValue();
     }

@@ -5,6 +5,7 @@ import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ public record SearchRequest(
         @JsonInclude(NON_DEFAULT) boolean exclusions,
         @JsonInclude(NON_DEFAULT) boolean prefix,
         @JsonInclude(NON_DEFAULT) boolean count,
-        @Nullable List<String> facets,
+        @Nullable List<Facet> facets,
         @Nullable Integer facetLimit,
         @Nullable Sort sort,
         @Nullable LaneWeights weights,
@@ -161,7 +162,16 @@ public record SearchRequest(
     }
 
     public SearchRequest withFacets(@Nullable List<String> facets) {
-        return copyWith(copy -> copy.facets = facets);
+        return copyWith(copy -> copy.facets = facets == null
+                ? null
+                : facets.stream().map(field -> new Facet(field, null)).toList());
+    }
+
+    /** Adds a facet to those of this request. */
+    public SearchRequest plusFacet(Facet facet) {
+        return copyWith(copy -> copy.facets = facets == null
+                ? List.of(facet)
+                : Stream.concat(facets.stream(), Stream.of(facet)).toList());
     }
 
     public SearchRequest withFacetLimit(int facetLimit) {
@@ -268,7 +278,7 @@ public record SearchRequest(
         boolean count = count();
 
         @Nullable
-        List<String> facets = facets();
+        List<Facet> facets = facets();
 
         @Nullable
         Integer facetLimit = facetLimit();

@@ -37,7 +37,7 @@ public record SearchResponse(
         this(snapshotTs, manifestVersion, nextCursor, hits, windowExhausted, null, null, null, List.of());
     }
 
-    /** The number of matches that have {@code value}: a String, a Long or a Boolean. */
+    /** The number of matches that have {@code value}: a String, a Long, a Double or a Boolean. */
     public record FacetCount(Object value, long count) {
         public FacetCount {
             value = Attributes.normalizeValue(value);

@@ -105,6 +105,9 @@ class OpenApiTest {
                  'deletes': ['4', {'id': '5', 'version': 1}], 'patches': [{'id': '6', 'attributes': {'n': null}}],
                  'timeout_ms': 30000}""").get("commit_ts").asLong();
         callSearches(commitTs);
+        callOperation("search", "a", """
+ {'match': 'filter', 'filter': {'and': [{'field': 'n', 'exists': true}, {'field': 'n', 'gt': 0.5}, {'field': 'tags', 'gte': 'a'}]},
+  'sort': [{'field': 'open'}, {'field': 'n'}], 'facets': [{'field': 'n', 'interval': 0.3}]}""");
         callOperation(
                 "get", "a", "{'ids': ['1'], 'fields': ['vector', 'attributes.n'], 'snapshot_ts': " + commitTs + "}");
         callOperation("scan", "a", "{'limit': 100}");

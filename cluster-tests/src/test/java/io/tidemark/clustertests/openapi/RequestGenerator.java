@@ -24,8 +24,8 @@ record RequestGenerator(SpecifiedApi api, Random random) {
         if (depth > MAX_DEPTH || (depth > 0 && random.nextInt(100) == 0)) {
             return SpecifiedApi.JSON.readTree(pickElement(WRONG_VALUES));
         }
-        if (schema.has("oneOf")) {
-            JsonNode alternatives = schema.get("oneOf");
+        JsonNode alternatives = schema.get(schema.has("oneOf") ? "oneOf" : "anyOf");
+        if (alternatives != null) {
             return generateValue(alternatives.get(random.nextInt(alternatives.size())), depth + 1);
         }
         if (schema.has("enum")) {

@@ -4,14 +4,15 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.tidemark.api.Numbers;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
+import io.tidemark.api.proto.IntegerList;
 import io.tidemark.api.proto.StringList;
 import io.tidemark.api.proto.Value;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.OptionalLong;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
@@ -33,6 +34,9 @@ public final class AttributeTerms {
     /** Has an empty key. It matches no value, but shows that the row has the field. */
     public static final byte EMPTY_ARRAY = 3;
 
+    /** A decimal that no integer equals. Its key is that of the integer {@link NumericUtils#doubleToSortableLong}. */
+    public static final byte DECIMAL = 4;
+
     /** A field name of this many bytes or more is replaced by its SHA-256 digest. */
     private static final int DIGEST_THRESHOLD = 64;
 
@@ -45,8 +49,8 @@ public final class AttributeTerms {
     private final byte[] source;
     private int fieldStart;
     private int fieldLength;
-    /** The prefix of the current attribute's first string in {@link #terms}; 0 before it. */
-    private int stringPrefixStart;
+    /** The prefix of the current attribute's first term in {@link #terms}; 0 before it. */
+    private int firstPrefixStart;
 
     private byte[] terms;
     private int length;
@@ -91,32 +95,41 @@ public final class AttributeTerms {
 
     private static long measureRepeatedPrefixes(CodedInputStream attribute) throws IOException {
         int nameLength = 0;
-        long elementCount = 0;
+        long expansionBytes = 0;
         for (int tag = attribute.readTag(); tag != 0; tag = attribute.readTag()) {
             switch (WireFormat.getTagFieldNumber(tag)) {
                 case Attribute.NAME_FIELD_NUMBER -> {
                     nameLength = attribute.readRawVarint32();
                     attribute.skipRawBytes(nameLength);
                 }
-                case Attribute.VALUE_FIELD_NUMBER -> elementCount += countElements(attribute);
+                case Attribute.VALUE_FIELD_NUMBER ->
+                    expansionBytes += measureElements(attribute, measurePrefix(nameLength));
                 default -> attribute.skipField(tag);
             }
         }
-        return elementCount * measurePrefix(nameLength);
+        return expansionBytes;
     }
 
-    private static int countElements(CodedInputStream input) throws IOException {
+    private static long measureElements(CodedInputStream input, int prefixBytes) throws IOException {
         int valueLimit = input.pushLimit(input.readRawVarint32());
-        int elementCount = 0;
-        while (findField(input, Value.STRING_LIST_FIELD_NUMBER)) {
-            int listLimit = input.pushLimit(input.readRawVarint32());
-            for (; findField(input, StringList.VALUES_FIELD_NUMBER); elementCount++) {
-                input.skipRawBytes(input.readRawVarint32());
+        long elementCount = 0;
+        long integerCount = 0;
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            switch (WireFormat.getTagFieldNumber(tag)) {
+                case Value.STRING_LIST_FIELD_NUMBER -> {
+                    int listLimit = input.pushLimit(input.readRawVarint32());
+                    for (; findField(input, StringList.VALUES_FIELD_NUMBER); elementCount++) {
+                        input.skipRawBytes(input.readRawVarint32());
+                    }
+                    input.popLimit(listLimit);
+                }
+                case Value.INTEGER_LIST_FIELD_NUMBER ->
+                    integerCount += IntegerList.parseFrom(input.readBytes()).getValuesCount();
+                default -> input.skipField(tag);
             }
-            input.popLimit(listLimit);
         }
         input.popLimit(valueLimit);
-        return elementCount;
+        return elementCount * prefixBytes + integerCount * (prefixBytes + Long.BYTES);
     }
 
     /** Moves past the next tag of {@code fieldNumber}, or returns false at the end of the message. */
@@ -141,17 +154,20 @@ public final class AttributeTerms {
         return prefix;
     }
 
+    /** Returns true if the keys of {@code prefix} are 64-bit integers, as those of decimals are too. */
     public static boolean isIntegerPrefix(BytesRef prefix) {
-        return prefix.bytes[prefix.offset + prefix.length - 1] == INTEGER;
+        byte type = prefix.bytes[prefix.offset + prefix.length - 1];
+        return type == INTEGER || type == DECIMAL;
     }
 
-    /** Returns the type of a string, an integer or a boolean, and otherwise -1. */
+    /** Returns the type of a string, a normalized number or a boolean, and otherwise -1. */
     public static byte getScalarType(Value value) {
         return switch (value.getKindCase()) {
             case STRING_VALUE -> STRING;
             case INTEGER_VALUE -> INTEGER;
             case BOOLEAN_VALUE -> BOOLEAN;
-            case STRING_LIST, KIND_NOT_SET -> -1;
+            case DECIMAL_VALUE -> DECIMAL;
+            case STRING_LIST, INTEGER_LIST, KIND_NOT_SET -> -1;
         };
     }
 
@@ -159,9 +175,14 @@ public final class AttributeTerms {
         if (scalar.hasBooleanValue()) {
             return new byte[] {(byte) (scalar.getBooleanValue() ? 1 : 0)};
         }
-        if (scalar.hasIntegerValue()) {
+        if (Numbers.isNumber(scalar)) {
             byte[] key = new byte[Long.BYTES];
-            NumericUtils.longToSortableBytes(scalar.getIntegerValue(), key, 0);
+            NumericUtils.longToSortableBytes(
+                    scalar.hasIntegerValue()
+                            ? scalar.getIntegerValue()
+                            : NumericUtils.doubleToSortableLong(scalar.getDecimalValue()),
+                    key,
+                    0);
             return key;
         }
         byte[] string = scalar.getStringValueBytes().toByteArray();
@@ -177,6 +198,9 @@ public final class AttributeTerms {
         return switch (term[start - 1]) {
             case INTEGER ->
                 value.setIntegerValue(NumericUtils.sortableBytesToLong(term, start))
+                        .build();
+            case DECIMAL ->
+                value.setDecimalValue(NumericUtils.sortableLongToDouble(NumericUtils.sortableBytesToLong(term, start)))
                         .build();
             case BOOLEAN -> value.setBooleanValue(term[start] != 0).build();
             default ->
@@ -223,7 +247,7 @@ public final class AttributeTerms {
     private void readAttribute(CodedInputStream input) throws IOException {
         int limit = input.pushLimit(input.readRawVarint32());
         fieldLength = 0;
-        stringPrefixStart = 0;
+        firstPrefixStart = 0;
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
             switch (WireFormat.getTagFieldNumber(tag)) {
                 case Attribute.NAME_FIELD_NUMBER -> {
@@ -243,11 +267,13 @@ public final class AttributeTerms {
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
             switch (WireFormat.getTagFieldNumber(tag)) {
                 case Value.STRING_VALUE_FIELD_NUMBER -> readString(input);
-                case Value.INTEGER_VALUE_FIELD_NUMBER -> {
-                    int start = startTerm(INTEGER);
-                    NumericUtils.longToSortableBytes(input.readSInt64(), terms, length);
-                    length += Long.BYTES;
-                    finishTerm(start);
+                case Value.INTEGER_VALUE_FIELD_NUMBER -> appendNumber(INTEGER, input.readSInt64());
+                case Value.DECIMAL_VALUE_FIELD_NUMBER -> appendDecimal(input.readDouble());
+                case Value.INTEGER_LIST_FIELD_NUMBER -> {
+                    IntegerList list = IntegerList.parseFrom(input.readBytes());
+                    for (int index = 0; index < list.getValuesCount(); index++) {
+                        appendNumber(INTEGER, list.getValues(index));
+                    }
                 }
                 case Value.BOOLEAN_VALUE_FIELD_NUMBER -> {
                     int start = startTerm(BOOLEAN);
@@ -259,6 +285,21 @@ public final class AttributeTerms {
             }
         }
         input.popLimit(limit);
+    }
+
+    private void appendDecimal(double value) {
+        if (Numbers.isInteger(value)) {
+            appendNumber(INTEGER, (long) value);
+        } else {
+            appendNumber(DECIMAL, NumericUtils.doubleToSortableLong(value));
+        }
+    }
+
+    private void appendNumber(byte type, long key) {
+        int start = startTerm(type);
+        NumericUtils.longToSortableBytes(key, terms, length);
+        length += Long.BYTES;
+        finishTerm(start);
     }
 
     private void readStringList(CodedInputStream input) throws IOException {
@@ -289,12 +330,12 @@ public final class AttributeTerms {
     private int startTerm(byte type) {
         terms = ArrayUtil.grow(terms, length + MAX_TERM_BYTES + 1);
         int start = length++;
-        if (type == STRING && stringPrefixStart > 0) {
+        if (firstPrefixStart > 0) {
             // An array must not hash a long name for each element.
-            System.arraycopy(terms, stringPrefixStart, terms, length, measurePrefix(fieldLength));
+            System.arraycopy(terms, firstPrefixStart, terms, length, measurePrefix(fieldLength));
             length += measurePrefix(fieldLength);
         } else {
-            stringPrefixStart = type == STRING ? length : 0;
+            firstPrefixStart = length;
             length = writePrefix(source, fieldStart, fieldLength, type, terms, length);
         }
         return start;
@@ -331,11 +372,13 @@ public final class AttributeTerms {
                 + Hashing.sha256().hashBytes(bytes, start, byteCount).writeBytesTo(destination, offset, DIGEST_BYTES);
     }
 
-    /** Searches one row's {@code terms}. */
-    public static OptionalLong findInteger(byte[] terms, byte[] termPrefix) {
-        int start = findTerm(terms, 0, termPrefix);
-        return start < 0
-                ? OptionalLong.empty()
-                : OptionalLong.of(NumericUtils.sortableBytesToLong(terms, start + 1 + termPrefix.length));
+    /** Returns the key of the integer or decimal term whose length byte is at {@code start}. */
+    public static long readNumberKey(byte[] terms, int start) {
+        return NumericUtils.sortableBytesToLong(terms, findTermEnd(terms, start) - Long.BYTES);
+    }
+
+    /** As {@link #findTerm}, after the term at {@code start}. */
+    public static int findNextTerm(byte[] terms, int start, byte[] prefix) {
+        return findTerm(terms, findTermEnd(terms, start), prefix);
     }
 }

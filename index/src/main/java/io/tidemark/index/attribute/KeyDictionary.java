@@ -109,7 +109,7 @@ public sealed interface KeyDictionary {
                     return ordinal;
                 }
             }
-            int ordinal = Columns.findFirst(0, size(), index -> compareKey(index, key) >= 0);
+            int ordinal = countBelow(key);
             return ordinal < size() && compareKey(ordinal, key) == 0 ? ordinal : -1;
         }
 
@@ -132,6 +132,10 @@ public sealed interface KeyDictionary {
             }
             prefetcher.loadLines();
             return KeyDictionary.super.findOrdinals(keys, hashes);
+        }
+
+        public int countBelow(byte[] key) {
+            return Columns.findFirst(0, size(), index -> compareKey(index, key) >= 0);
         }
 
         private int compareKey(int ordinal, byte[] key) {

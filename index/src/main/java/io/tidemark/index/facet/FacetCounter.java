@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Counts the rows that have each value of one field. The rows must stay open until {@link #toFacet}. Not thread-safe. */
-public final class FacetCounter {
+public final class FacetCounter implements RowCounter {
     private final String field;
     private final List<byte[]> prefixes = new ArrayList<>();
     /** Sorted, because users can choose values with one hash code. */
@@ -35,9 +35,11 @@ public final class FacetCounter {
         for (byte type = AttributeTerms.STRING; type <= AttributeTerms.BOOLEAN; type++) {
             prefixes.add(AttributeTerms.encodePrefix(field, type));
         }
+        prefixes.add(AttributeTerms.encodePrefix(field, AttributeTerms.DECIMAL));
     }
 
     /** Throws {@code invalid_request} once the field has too many distinct values. */
+    @Override
     public void countRows(RowSet rowSet) {
         AttributeIndex index = rowSet.rows().getAttributeIndex();
         for (byte[] prefix : prefixes) {
@@ -73,6 +75,7 @@ public final class FacetCounter {
      *
      * @param deadlineCheck runs before each row is read, and throws if the caller no longer waits
      */
+    @Override
     public Facet toFacet(Runnable deadlineCheck) {
         for (Map.Entry<ByteString, ValueCount> entry : countsByTerm.entrySet()) {
             ValueCount count = entry.getValue();

@@ -19,15 +19,17 @@ public record FieldTypeFinder(Iterable<Rows> sources, long collectionId, long sn
     /** Returns one of the field's {@link AttributeTypes}, an expected one if possible, or {@code NONE}. */
     public int findType(FieldProbe probe) {
         int type = findAnyType(probe.getField(), probe.getExpectedTypes());
-        return type != AttributeTypes.NONE
-                ? type
-                : findAnyType(probe.getField(), AttributeTypes.ALL & ~probe.getExpectedTypes());
+        if (type == AttributeTypes.NONE) {
+            type = findAnyType(probe.getField(), AttributeTypes.ALL & ~probe.getExpectedTypes());
+        }
+        return type != AttributeTypes.NONE ? type : findAnyType(probe.getField(), AttributeTypes.EMPTY_ARRAY);
     }
 
     private int findAnyType(String field, int types) {
-        for (byte termType = AttributeTerms.STRING; termType <= AttributeTerms.EMPTY_ARRAY; termType++) {
+        for (byte termType = AttributeTerms.STRING; termType <= AttributeTerms.DECIMAL; termType++) {
             int type = switch (termType) {
-                case AttributeTerms.INTEGER -> AttributeTypes.INTEGER;
+                case AttributeTerms.EMPTY_ARRAY -> AttributeTypes.EMPTY_ARRAY;
+                case AttributeTerms.INTEGER, AttributeTerms.DECIMAL -> AttributeTypes.NUMBER;
                 case AttributeTerms.BOOLEAN -> AttributeTypes.BOOLEAN;
                 default -> AttributeTypes.STRING;
             };

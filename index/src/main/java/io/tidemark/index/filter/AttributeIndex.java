@@ -1,5 +1,6 @@
 package io.tidemark.index.filter;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.index.attribute.AttributeTerms;
 import io.tidemark.index.attribute.FieldIndex;
 import io.tidemark.index.attribute.FieldShape;
@@ -9,10 +10,13 @@ import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The attribute index of a segment: one {@link FieldIndex} for each field and type, across its collections. Thread-safe. */
@@ -43,9 +47,11 @@ public final class AttributeIndex {
     }
 
     /** Looks up the filter's values for the collection whose rows are {@code range}. */
-    public RowMatches evaluateFilter(RowRange range, CompiledFilter filter) {
+    public RowMatches evaluateFilter(RowRange range, CompiledFilter filter, IntFunction<ByteString> rowAttributes) {
         RowMatches matches = new RowMatches(
-                range.getRowCount() == 0 ? OrMatcher.matchNoRows(range) : bindCondition(filter.condition(), range),
+                range.getRowCount() == 0
+                        ? OrMatcher.matchNoRows(range)
+                        : bindCondition(filter.condition(), range, rowAttributes),
                 filter,
                 FilterCache.createKey(orderId, range.startRow(), range.getRowCount(), filter));
         if (range.getRowCount() <= MAX_EAGER_ROW_COUNT) {
@@ -54,24 +60,74 @@ public final class AttributeIndex {
         return matches;
     }
 
-    RowMatcher bindCondition(Condition condition, RowRange range) {
+    RowMatcher bindCondition(Condition condition, RowRange range, IntFunction<ByteString> rowAttributes) {
         return switch (condition) {
-            case Condition.And and -> AndMatcher.intersectMatchers(range, bindChildren(and.children(), range));
-            case Condition.Or or -> OrMatcher.uniteMatchers(range, bindChildren(or.children(), range));
-            case Condition.Not not -> new NotMatcher(bindCondition(not.child(), range));
+            case Condition.And and ->
+                AndMatcher.intersectMatchers(range, bindChildren(and.children(), range, rowAttributes));
+            case Condition.Or or -> OrMatcher.uniteMatchers(range, bindChildren(or.children(), range, rowAttributes));
+            case Condition.Not not -> new NotMatcher(bindCondition(not.child(), range, rowAttributes));
             case Condition.AnyKey any -> bindField(any.prefix(), range, keys -> OrdinalSet.findKeys(keys, any));
-            case Condition.IntegerRange integers ->
-                bindField(
-                        integers.prefix(),
+            case Condition.AnyNumber numbers ->
+                OrMatcher.uniteMatchers(
                         range,
-                        keys -> OrdinalSet.findRange(keys, integers.minimum(), integers.maximum()));
+                        new ArrayList<>(List.of(
+                                bindKeyRange(numbers.integers(), range), bindKeyRange(numbers.decimals(), range))));
+            case Condition.AnyString strings -> bindStrings(strings, range, rowAttributes);
+            case Condition.Exists exists -> bindExists(exists.fieldPrefix(), range);
         };
     }
 
-    private List<RowMatcher> bindChildren(List<Condition> children, RowRange range) {
+    private RowMatcher bindKeyRange(Condition.KeyRange bounds, RowRange range) {
+        return bindField(
+                bounds.prefix(), range, keys -> OrdinalSet.findRange(keys, bounds.minimum(), bounds.maximum()));
+    }
+
+    private RowMatcher bindExists(byte[] fieldPrefix, RowRange range) {
+        List<RowMatcher> matchers = new ArrayList<>();
+        byte[] prefix = Arrays.copyOf(fieldPrefix, fieldPrefix.length + 1);
+        for (byte type = AttributeTerms.STRING; type <= AttributeTerms.DECIMAL; type++) {
+            prefix[fieldPrefix.length] = type;
+            matchers.add(bindField(prefix, range, keys -> OrdinalSet.selectOrdinals(keys, 0, keys.size())));
+        }
+        return OrMatcher.uniteMatchers(range, matchers);
+    }
+
+    /** Reads the stored attributes of the rows whose keys a long bound leaves undecided. */
+    private RowMatcher bindStrings(
+            Condition.AnyString condition, RowRange range, IntFunction<ByteString> rowAttributes) {
+        FieldIndex field = findField(condition.prefix());
+        if (field == null) {
+            return OrMatcher.matchNoRows(range);
+        }
+        OrdinalSet atStart = OrdinalSet.findUndecidedKeys(
+                field.dictionary(), condition.range().start());
+        OrdinalSet atEnd = OrdinalSet.findUndecidedKeys(
+                field.dictionary(), condition.range().end());
+        RowMatcher decided = bindField(
+                condition.prefix(),
+                range,
+                keys -> OrdinalSet.selectOrdinals(
+                        keys, /* firstOrdinal= */ atStart.endOrdinal, /* endOrdinal= */ atEnd.firstOrdinal));
+        if (atStart.isEmpty() && atEnd.isEmpty()) {
+            return decided;
+        }
+        FixedBitSet bits = new FixedBitSet(range.getRowCount());
+        bindField(condition.prefix(), range, _ -> atStart).addMatches(range.startRow(), bits);
+        bindField(condition.prefix(), range, _ -> atEnd).addMatches(range.startRow(), bits);
+        for (int bit = 0; bit < bits.length(); bit++) {
+            if (bits.get(bit) && !condition.matchesAttributes(rowAttributes.apply(range.startRow() + bit))) {
+                bits.clear(bit);
+            }
+        }
+        decided.addMatches(range.startRow(), bits);
+        return new BitmapMatcher(range.startRow(), bits, bits.cardinality());
+    }
+
+    private List<RowMatcher> bindChildren(
+            List<Condition> children, RowRange range, IntFunction<ByteString> rowAttributes) {
         List<RowMatcher> matchers = new ArrayList<>(children.size());
         for (Condition child : children) {
-            matchers.add(bindCondition(child, range));
+            matchers.add(bindCondition(child, range, rowAttributes));
         }
         return matchers;
     }

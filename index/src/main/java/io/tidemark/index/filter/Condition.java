@@ -1,7 +1,10 @@
 package io.tidemark.index.filter;
 
+import com.google.protobuf.ByteString;
+import io.tidemark.api.StringRange;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Value;
+import io.tidemark.index.attribute.AttributeIterator;
 import io.tidemark.index.attribute.AttributeTerms;
 import io.tidemark.index.attribute.KeyDictionary;
 import io.tidemark.index.work.WorkMeter;
@@ -9,21 +12,24 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
 
 /** A filter compiled to {@link AttributeTerms}. */
 public sealed interface Condition {
-    /** Tests the result of {@link AttributeTerms#encodeTerms}. */
-    boolean matchesTerms(byte[] terms);
+    /** Tests the row's {@link AttributeTerms#encodeTerms terms}, and reads its stored attributes only if those do not decide. */
+    boolean matchesRow(byte[] terms, IntFunction<ByteString> rowAttributes, int row);
 
     static Condition compileFilter(Filter filter) {
         return switch (filter.getKindCase()) {
             case IN -> compileIn(filter.getIn().getField(), filter.getIn().getValuesList());
             case RANGE -> compileRange(filter.getRange());
+            case STRING_RANGE -> compileStringRange(filter.getStringRange());
+            case EXISTS -> compileExists(filter.getExists());
             case AND -> new And(compileChildren(filter.getAnd()));
             case OR -> compileOr(filter.getOr());
             case NOT -> new Not(compileFilter(filter.getNot()));
@@ -54,7 +60,7 @@ public sealed interface Condition {
 
     private static Condition compileIn(String field, List<Value> values) {
         List<Condition> children = new ArrayList<>();
-        for (byte type = AttributeTerms.STRING; type <= AttributeTerms.BOOLEAN; type++) {
+        for (byte type = AttributeTerms.STRING; type <= AttributeTerms.DECIMAL; type++) {
             Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
             for (Value value : values) {
                 if (AttributeTerms.getScalarType(value) == type) {
@@ -72,19 +78,34 @@ public sealed interface Condition {
     }
 
     private static Condition compileRange(Filter.Range range) {
-        return range.getMinimum() > range.getMaximum()
-                ? new Or(List.of())
-                : new IntegerRange(
+        return new AnyNumber(
+                new KeyRange(
                         AttributeTerms.encodePrefix(range.getField(), AttributeTerms.INTEGER),
                         range.getMinimum(),
-                        range.getMaximum());
+                        range.getMaximum()),
+                new KeyRange(
+                        AttributeTerms.encodePrefix(range.getField(), AttributeTerms.DECIMAL),
+                        NumericUtils.doubleToSortableLong(range.getDecimalMinimum()),
+                        NumericUtils.doubleToSortableLong(range.getDecimalMaximum())));
+    }
+
+    private static Condition compileStringRange(Filter.StringRange range) {
+        return new AnyString(
+                range.getFieldBytes(),
+                AttributeTerms.encodePrefix(range.getField(), AttributeTerms.STRING),
+                new StringRange(range.getStart(), range.getEnd()));
+    }
+
+    private static Condition compileExists(String field) {
+        byte[] prefix = AttributeTerms.encodePrefix(field, AttributeTerms.STRING);
+        return new Exists(Arrays.copyOf(prefix, prefix.length - 1));
     }
 
     /** Matches a row with a term of {@code prefix} and one of the distinct, ascending {@code keys}, of which there is at least one. */
     @SuppressWarnings("ArrayRecordComponent")
     record AnyKey(byte[] prefix, byte[][] keys, int[] hashes) implements Condition {
         @Override
-        public boolean matchesTerms(byte[] terms) {
+        public boolean matchesRow(byte[] terms, IntFunction<ByteString> rowAttributes, int row) {
             for (int start = AttributeTerms.findTerm(terms, 0, prefix); start >= 0; ) {
                 int end = AttributeTerms.findTermEnd(terms, start);
                 if (containsKey(terms, start + 1 + prefix.length, end)) {
@@ -113,22 +134,90 @@ public sealed interface Condition {
         }
     }
 
-    /** The bounds are inclusive. {@code prefix} starts the field's integer terms. */
+    /** Inclusive bounds for the keys of the integer or decimal terms that start with {@code prefix}. */
     @SuppressWarnings("ArrayRecordComponent")
-    record IntegerRange(byte[] prefix, long minimum, long maximum) implements Condition {
+    record KeyRange(byte[] prefix, long minimum, long maximum) {
+        boolean matchesTerms(byte[] terms) {
+            for (int start = AttributeTerms.findTerm(terms, 0, prefix);
+                    start >= 0;
+                    start = AttributeTerms.findNextTerm(terms, start, prefix)) {
+                long key = AttributeTerms.readNumberKey(terms, start);
+                if (key >= minimum && key <= maximum) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    /** Matches a row with a number in a range. */
+    record AnyNumber(KeyRange integers, KeyRange decimals) implements Condition {
         @Override
-        public boolean matchesTerms(byte[] terms) {
-            OptionalLong value = AttributeTerms.findInteger(terms, prefix);
-            return value.isPresent() && value.getAsLong() >= minimum && value.getAsLong() <= maximum;
+        public boolean matchesRow(byte[] terms, IntFunction<ByteString> rowAttributes, int row) {
+            return matchesTerms(terms);
+        }
+
+        boolean matchesTerms(byte[] terms) {
+            return integers.matchesTerms(terms) || decimals.matchesTerms(terms);
+        }
+    }
+
+    /** Matches a row with a string in {@code range}. {@code prefix} starts the field's string terms. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record AnyString(ByteString field, byte[] prefix, StringRange range) implements Condition {
+        @Override
+        public boolean matchesRow(byte[] terms, IntFunction<ByteString> rowAttributes, int row) {
+            for (int start = AttributeTerms.findTerm(terms, 0, prefix);
+                    start >= 0;
+                    start = AttributeTerms.findNextTerm(terms, start, prefix)) {
+                int keyStart = start + 1 + prefix.length;
+                ByteString key =
+                        ByteString.copyFrom(terms, keyStart, AttributeTerms.findTermEnd(terms, start) - keyStart);
+                if (isUndecided(key, range.start()) || isUndecided(key, range.end())) {
+                    return matchesAttributes(rowAttributes.apply(row));
+                }
+                if (range.contains(key)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        /** The key of a long string has only its start, which does not order it against a long bound with the same start. */
+        private static boolean isUndecided(ByteString key, ByteString bound) {
+            return Math.min(key.size(), bound.size()) > AttributeTerms.MAX_STRING_BYTES
+                    && key.startsWith(bound.substring(0, AttributeTerms.MAX_STRING_BYTES));
+        }
+
+        boolean matchesAttributes(ByteString serialized) {
+            WorkMeter.recordWork(serialized.size());
+            AttributeIterator attributes = new AttributeIterator(serialized);
+            if (!attributes.advanceToName(field)) {
+                return false;
+            }
+            Value value = attributes.decodeValue();
+            return value.hasStringValue()
+                    ? range.contains(value.getStringValueBytes())
+                    : value.getStringList().getValuesList().asByteStringList().stream()
+                            .anyMatch(range::contains);
+        }
+    }
+
+    /** Matches a row with a term of any type. {@code fieldPrefix} is a term prefix without its type. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Exists(byte[] fieldPrefix) implements Condition {
+        @Override
+        public boolean matchesRow(byte[] terms, IntFunction<ByteString> rowAttributes, int row) {
+            return AttributeTerms.findTerm(terms, 0, fieldPrefix) >= 0;
         }
     }
 
     record And(List<Condition> children) implements Condition {
         @Override
-        public boolean matchesTerms(byte[] terms) {
+        public boolean matchesRow(byte[] terms, IntFunction<ByteString> rowAttributes, int row) {
             for (Condition child : children) {
                 WorkMeter.recordWork(1L + terms.length);
-                if (!child.matchesTerms(terms)) {
+                if (!child.matchesRow(terms, rowAttributes, row)) {
                     return false;
                 }
             }
@@ -138,10 +227,10 @@ public sealed interface Condition {
 
     record Or(List<Condition> children) implements Condition {
         @Override
-        public boolean matchesTerms(byte[] terms) {
+        public boolean matchesRow(byte[] terms, IntFunction<ByteString> rowAttributes, int row) {
             for (Condition child : children) {
                 WorkMeter.recordWork(1L + terms.length);
-                if (child.matchesTerms(terms)) {
+                if (child.matchesRow(terms, rowAttributes, row)) {
                     return true;
                 }
             }
@@ -151,8 +240,8 @@ public sealed interface Condition {
 
     record Not(Condition child) implements Condition {
         @Override
-        public boolean matchesTerms(byte[] terms) {
-            return !child.matchesTerms(terms);
+        public boolean matchesRow(byte[] terms, IntFunction<ByteString> rowAttributes, int row) {
+            return !child.matchesRow(terms, rowAttributes, row);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.index.filter;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.index.attribute.HeadFieldPostings;
 import io.tidemark.index.work.WorkMeter;
 import java.util.HashMap;
@@ -20,12 +21,15 @@ public final class HeadAttributeIndex {
     private static final int MAX_FIELD_COUNT = 32;
 
     private final IntFunction<byte[]> rowTerms;
+    private final IntFunction<ByteString> rowAttributes;
+    private final Map<BytesRef, HeadFieldRows> rowsByField = new HashMap<>();
     private final Map<BytesRef, HeadFieldPostings> postingsByPrefix = new HashMap<>();
     private final Map<BytesRef, HeadIntegers> integersByPrefix = new HashMap<>();
     private int rowCount;
 
     /** @param rowTerms returns a row's {@link AttributeTerms#encodeTerms encoded terms} */
-    public HeadAttributeIndex(IntFunction<byte[]> rowTerms) {
+    public HeadAttributeIndex(IntFunction<byte[]> rowTerms, IntFunction<ByteString> rowAttributes) {
+        this.rowAttributes = rowAttributes;
         this.rowTerms = rowTerms;
     }
 
@@ -40,7 +44,9 @@ public final class HeadAttributeIndex {
         WorkMeter.recordWork(rowCount);
         return switch (condition) {
             case Condition.AnyKey anyKey -> addKeyMatches(anyKey, bits);
-            case Condition.IntegerRange range -> addRangeMatches(range, bits);
+            case Condition.Exists exists -> addFieldRows(exists, bits);
+            case Condition.AnyString strings -> addStringMatches(strings, bits);
+            case Condition.AnyNumber range -> addRangeMatches(range, bits);
             case Condition.Or or -> or.children().stream().allMatch(child -> addMatches(child, bits));
             case Condition.And and -> addIntersection(and.children(), /* isNegated= */ false, bits);
             case Condition.Not not -> addIntersection(List.of(not.child()), /* isNegated= */ true, bits);
@@ -84,13 +90,33 @@ public final class HeadAttributeIndex {
         return true;
     }
 
-    private boolean addRangeMatches(Condition.IntegerRange range, FixedBitSet bits) {
-        HeadIntegers integers = findField(integersByPrefix, range.prefix(), HeadIntegers::new);
+    private boolean addFieldRows(Condition.Exists condition, FixedBitSet bits) {
+        HeadFieldRows rows = findField(rowsByField, condition.fieldPrefix(), HeadFieldRows::new);
+        if (rows == null) {
+            return false;
+        }
+        rows.addMatches(rowTerms, bits);
+        return true;
+    }
+
+    private boolean addStringMatches(Condition.AnyString condition, FixedBitSet bits) {
+        for (int row = 0; row < rowCount; row++) {
+            byte[] terms = rowTerms.apply(row);
+            WorkMeter.recordWork(terms.length);
+            if (condition.matchesRow(terms, rowAttributes, row)) {
+                bits.set(row);
+            }
+        }
+        return true;
+    }
+
+    private boolean addRangeMatches(Condition.AnyNumber range, FixedBitSet bits) {
+        HeadIntegers integers = findField(integersByPrefix, range.integers().prefix(), HeadIntegers::new);
         if (integers == null) {
             return false;
         }
         integers.indexRows(rowTerms, rowCount);
-        integers.addMatches(range.minimum(), range.maximum(), bits);
+        integers.addMatches(range, rowTerms, bits);
         return true;
     }
 }

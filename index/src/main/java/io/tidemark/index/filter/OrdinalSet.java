@@ -1,5 +1,7 @@
 package io.tidemark.index.filter;
 
+import com.google.protobuf.ByteString;
+import io.tidemark.index.attribute.AttributeTerms;
 import io.tidemark.index.attribute.KeyDictionary;
 import java.util.Arrays;
 import org.apache.lucene.util.BitUtil;
@@ -45,6 +47,24 @@ final class OrdinalSet {
     static OrdinalSet findRange(KeyDictionary dictionary, long minimum, long maximum) {
         KeyDictionary.Integers integers = (KeyDictionary.Integers) dictionary;
         return new OrdinalSet(integers.countBelow(minimum), integers.countThrough(maximum), null, dictionary.size());
+    }
+
+    static OrdinalSet selectOrdinals(KeyDictionary dictionary, int firstOrdinal, int endOrdinal) {
+        return new OrdinalSet(firstOrdinal, endOrdinal, null, dictionary.size());
+    }
+
+    /** Selects the keys of a string field whose strings can be on either side of {@code bound}. Earlier strings are below it, and later ones are not. */
+    static OrdinalSet findUndecidedKeys(KeyDictionary dictionary, ByteString bound) {
+        KeyDictionary.Strings strings = (KeyDictionary.Strings) dictionary;
+        if (bound.size() <= AttributeTerms.MAX_STRING_BYTES) {
+            int ordinal = strings.countBelow(bound.toByteArray());
+            return selectOrdinals(dictionary, ordinal, ordinal);
+        }
+        byte[] start = bound.substring(0, AttributeTerms.MAX_STRING_BYTES).toByteArray();
+        int firstOrdinal = strings.countBelow(Arrays.copyOf(start, start.length + 1));
+        // UTF-8 has no byte 0xFF, so this cannot overflow.
+        start[start.length - 1]++;
+        return selectOrdinals(dictionary, firstOrdinal, strings.countBelow(start));
     }
 
     /** Returns the part of a range that consists of whole groups of {@code 1 << shift} ordinals. The last group can be smaller. */

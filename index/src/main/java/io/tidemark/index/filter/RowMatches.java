@@ -108,6 +108,13 @@ public final class RowMatches implements RowFilter {
         return matcher.toBits();
     }
 
+    /** Clears the bits of the rows that do not match. {@code bits} covers a part of {@link #getRange}, from {@code startRow}. */
+    public void retainMatches(int startRow, FixedBitSet bits) {
+        FixedBitSet matches = new FixedBitSet(bits.length());
+        matcher.addMatches(startRow, matches);
+        bits.and(matches);
+    }
+
     /** Makes all counts exact. */
     void computeBitmap() {
         if (!(matcher instanceof BitmapMatcher)) {

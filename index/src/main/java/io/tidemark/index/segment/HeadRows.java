@@ -29,7 +29,8 @@ final class HeadRows implements RowTable {
     /** Ids and attributes. */
     private final BytePool values = new BytePool();
 
-    private final HeadAttributeIndex attributeIndex = new HeadAttributeIndex(this::getAttributeTerms);
+    private final HeadAttributeIndex attributeIndex =
+            new HeadAttributeIndex(this::getAttributeTerms, this::getAttributes);
     private volatile HeadKeys keys = new HeadKeys(values, INITIAL_CAPACITY);
     private volatile Storage storage = Storage.EMPTY.grow(INITIAL_CAPACITY);
     private volatile boolean hasSeveralCollections;
@@ -222,7 +223,7 @@ final class HeadRows implements RowTable {
             public boolean test(int row) {
                 return (bits != null && row < bits.length())
                         ? bits.get(row)
-                        : condition.matchesTerms(getAttributeTerms(row));
+                        : condition.matchesRow(getAttributeTerms(row), HeadRows.this::getAttributes, row);
             }
 
             @Override

@@ -218,7 +218,7 @@ final class SegmentRows implements RowTable {
 
     @Override
     public RowFilter evaluateFilter(long collectionId, CompiledFilter filter) {
-        return attributeIndex.evaluateFilter(getRange(collectionId), filter);
+        return attributeIndex.evaluateFilter(getRange(collectionId), filter, this::getAttributes);
     }
 
     @Override

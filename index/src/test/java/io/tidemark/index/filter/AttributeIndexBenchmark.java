@@ -1,5 +1,7 @@
 package io.tidemark.index.filter;
 
+import com.google.protobuf.ByteString;
+import io.tidemark.api.NumberRange;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Value;
@@ -8,7 +10,7 @@ import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.facet.FacetCounter;
 import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.segment.AttributeIndexWriter;
-import io.tidemark.index.sort.IntegerField;
+import io.tidemark.index.sort.NumberField;
 import io.tidemark.index.spi.RowSet;
 import io.tidemark.index.spi.Rows;
 import java.lang.foreign.Arena;
@@ -220,7 +222,8 @@ public final class AttributeIndexBenchmark {
     }
 
     private RowMatches findMatches(Filter filter) {
-        return index.evaluateFilter(new RowRange(0, rowCount), CompiledFilter.compileFilter(filter));
+        return index.evaluateFilter(
+                new RowRange(0, rowCount), CompiledFilter.compileFilter(filter), _ -> ByteString.EMPTY);
     }
 
     private long testCandidates(RowMatches matches) {
@@ -249,12 +252,9 @@ public final class AttributeIndexBenchmark {
 
     private static long sortRows(RowSet rowSet, String field) {
         LongHeap page = new LongHeap(10);
-        new IntegerField(field, false)
+        new NumberField(field, false)
                 .visitValues(
-                        rowSet,
-                        Long.MIN_VALUE,
-                        Long.MAX_VALUE,
-                        (bit, value) -> page.insertWithOverflow((value << 30) - bit));
+                        rowSet, NumberRange.ALL, (bit, value) -> page.insertWithOverflow((value.number() << 30) - bit));
         return page.size();
     }
 

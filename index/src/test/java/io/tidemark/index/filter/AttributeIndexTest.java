@@ -2,6 +2,7 @@ package io.tidemark.index.filter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.index.attribute.AttributeTerms;
 import io.tidemark.index.attribute.FieldIndex;
 import io.tidemark.index.attribute.KeyDictionary;
@@ -49,7 +50,8 @@ class AttributeIndexTest {
             int[] expected = streamRows(range).filter(model.predicate()).toArray();
             String description = "iteration " + iteration + " in " + range;
 
-            RowMatches matches = INDEX.evaluateFilter(range, CompiledFilter.compileFilter(model.filter()));
+            RowMatches matches =
+                    INDEX.evaluateFilter(range, CompiledFilter.compileFilter(model.filter()), _ -> ByteString.EMPTY);
 
             assertThat(expected.length).as(description).isBetween(matches.getMinRowCount(), matches.getMaxRowCount());
             assertThat(matches.estimateRowCount())
@@ -163,7 +165,10 @@ class AttributeIndexTest {
         RowRange range = createRange();
         CompiledFilter filter =
                 CompiledFilter.compileFilter(DATA.createFilter(random, 0).filter());
-        return new RowSet(ROWS, INDEX.evaluateFilter(range, filter).getBits(), bit -> range.startRow() + bit);
+        return new RowSet(
+                ROWS,
+                INDEX.evaluateFilter(range, filter, _ -> ByteString.EMPTY).getBits(),
+                bit -> range.startRow() + bit);
     }
 
     private static IntStream streamRows(RowRange range) {

@@ -2,6 +2,7 @@ package io.tidemark.index.filter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.index.attribute.AttributeTerms;
@@ -109,8 +110,8 @@ class AttributeIndexWriterTest {
     private static int[] listMatches(AttributeIndex index, int rowCount, String element) {
         Filter.Builder filter = Filter.newBuilder();
         filter.getInBuilder().setField("tags").addValuesBuilder().setStringValue(element);
-        RowMatches matches =
-                index.evaluateFilter(new RowRange(0, rowCount), CompiledFilter.compileFilter(filter.build()));
+        RowMatches matches = index.evaluateFilter(
+                new RowRange(0, rowCount), CompiledFilter.compileFilter(filter.build()), _ -> ByteString.EMPTY);
         return IntStream.range(0, rowCount).filter(matches).toArray();
     }
 }

@@ -64,8 +64,7 @@ class FieldTypeFinderTest {
                         .flatMap(document -> document.getEntriesList().stream())
                         .collect(Collectors.toMap(
                                 Attribute::getName,
-                                attribute -> AttributeTypes.getType(
-                                        attribute.getValue().getKindCase()),
+                                attribute -> getType(attribute.getValue()),
                                 (left, right) -> left | right)));
                 for (int snapshotTs : new int[] {commitTs, random.nextInt(commitTs)}) {
                     assertTypes(index, snapshotTs, typesBySnapshot.get(snapshotTs));
@@ -81,7 +80,8 @@ class FieldTypeFinderTest {
                     .toList();
             FieldTypeFinder finder = new FieldTypeFinder(sources, 1, snapshotTs, () -> {});
             for (String field : FIELDS) {
-                int liveTypes = typesByField.getOrDefault(field, AttributeTypes.NONE);
+                int foundTypes = typesByField.getOrDefault(field, AttributeTypes.NONE);
+                int liveTypes = foundTypes == AttributeTypes.EMPTY_ARRAY ? foundTypes : foundTypes & AttributeTypes.ALL;
                 for (int expectedTypes = 1; expectedTypes <= AttributeTypes.ALL; expectedTypes++) {
                     int allowedTypes = (liveTypes & expectedTypes) != 0 ? liveTypes & expectedTypes : liveTypes;
                     int type = finder.findType(FieldProbe.newBuilder()
@@ -110,5 +110,11 @@ class FieldTypeFinderTest {
             }
         }
         return attributes.build();
+    }
+
+    private static int getType(Value value) {
+        return value.hasStringList() && value.getStringList().getValuesCount() == 0
+                ? AttributeTypes.EMPTY_ARRAY
+                : AttributeTypes.getType(value.getKindCase());
     }
 }

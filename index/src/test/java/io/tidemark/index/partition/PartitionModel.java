@@ -191,6 +191,7 @@ final class PartitionModel {
 
     static boolean matchesFilter(Filter filter, Attributes attributes) {
         return switch (filter.getKindCase()) {
+            case STRING_RANGE, EXISTS -> throw new IllegalArgumentException("RandomData generates no filter " + filter);
             case AND -> filter.getAnd().getFiltersList().stream().allMatch(child -> matchesFilter(child, attributes));
             case OR -> filter.getOr().getFiltersList().stream().anyMatch(child -> matchesFilter(child, attributes));
             case NOT -> !matchesFilter(filter.getNot(), attributes);

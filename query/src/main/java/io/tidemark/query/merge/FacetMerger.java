@@ -17,6 +17,7 @@ public final class FacetMerger {
     private static final Comparator<Value> VALUE_ORDER = Comparator.comparing(Value::getKindCase)
             .thenComparing(Value::getStringValue)
             .thenComparingLong(Value::getIntegerValue)
+            .thenComparingDouble(Value::getDecimalValue)
             .thenComparing(Value::getBooleanValue);
 
     private FacetMerger() {}

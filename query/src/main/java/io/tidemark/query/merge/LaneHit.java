@@ -23,7 +23,7 @@ public record LaneHit(ByteString id, float score, long commitTs, SortKey sortKey
         if (sort == null) {
             return Scored::compareRanks;
         }
-        return Comparator.comparing(LaneHit::sortKey, SortKey.getOrder(sort.getIsAscending()))
+        return Comparator.comparing(LaneHit::sortKey, SortKey.getOrder(sort))
                 .thenComparing(LaneHit::id, ByteString.unsignedLexicographicalComparator());
     }
 

@@ -25,6 +25,13 @@ final class AttributeLimits {
     private static long measureValue(Object value) {
         return switch (value) {
             case String text -> measureField(text.getBytes(StandardCharsets.UTF_8).length);
+            case Double _ -> 1 + Double.BYTES;
+            // Integers are packed into one field, without a tag each.
+            case List<?> integers
+            when !integers.isEmpty() && integers.getFirst() instanceof Long ->
+                measureField(measureField(integers.stream()
+                        .mapToLong(integer -> measureValue(integer) - 1)
+                        .sum()));
             case List<?> elements ->
                 measureField(elements.stream()
                         .mapToLong(AttributeLimits::measureValue)

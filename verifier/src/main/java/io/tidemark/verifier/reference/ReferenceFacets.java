@@ -1,6 +1,9 @@
 package io.tidemark.verifier.reference;
 
+import io.tidemark.client.Facet;
 import io.tidemark.client.SearchResponse.FacetCount;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -9,38 +12,51 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the values of one attribute. */
 final class ReferenceFacets {
-    private static final List<Class<?>> TYPE_ORDER = List.of(Boolean.class, Long.class, String.class);
+    private static final List<Class<?>> TYPE_ORDER = List.of(Boolean.class, Number.class, String.class);
 
     private ReferenceFacets() {}
 
-    static List<FacetCount> countValues(Stream<DocumentVersion> matches, String field, int limit) {
+    static List<FacetCount> countValues(Stream<DocumentVersion> matches, Facet facet, int limit) {
+        Comparator<FacetCount> valueOrder = Comparator.comparing(FacetCount::value, ReferenceFacets::compareValues);
         return matches
-                .flatMap(version -> streamValues(version.attributes().get(field)))
+                .flatMap(version -> streamValues(version.attributes().get(facet.field()), facet.interval()))
                 .collect(Collectors.groupingBy(value -> value, Collectors.counting()))
                 .entrySet()
                 .stream()
                 .map(entry -> new FacetCount(entry.getKey(), entry.getValue()))
-                .sorted(Comparator.comparingLong(FacetCount::count)
-                        .reversed()
-                        .thenComparing(FacetCount::value, ReferenceFacets::compareValues))
-                .limit(limit)
+                .sorted(
+                        facet.interval() != null
+                                ? valueOrder
+                                : Comparator.comparingLong(FacetCount::count)
+                                        .reversed()
+                                        .thenComparing(valueOrder))
+                .limit(facet.interval() != null ? Long.MAX_VALUE : limit)
                 .toList();
     }
 
-    private static Stream<Object> streamValues(@Nullable Object value) {
-        return value instanceof List<?> elements
-                ? elements.stream().distinct().map(Object.class::cast)
-                : Stream.ofNullable(value);
+    private static Stream<Object> streamValues(@Nullable Object value, @Nullable Number interval) {
+        Stream<Object> scalars = ReferenceValues.streamScalars(value).map(ReferenceValues::normalizeScalar);
+        return interval == null
+                ? scalars.distinct()
+                : scalars.filter(Number.class::isInstance)
+                        .map(number -> findIntervalStart(number, interval))
+                        .distinct();
+    }
+
+    private static Object findIntervalStart(Object number, Number interval) {
+        BigDecimal value = new BigDecimal(number.toString());
+        BigDecimal width =
+                new BigDecimal(ReferenceValues.normalizeScalar(interval).toString());
+        BigDecimal start = value.divide(width, 0, RoundingMode.FLOOR).multiply(width);
+        if (start.compareTo(BigDecimal.valueOf(start.longValue())) == 0) {
+            return start.longValue();
+        }
+        return ReferenceValues.normalizeScalar(Math.max(-Double.MAX_VALUE, start.doubleValue()));
     }
 
     private static int compareValues(Object left, Object right) {
-        if (left.getClass() != right.getClass()) {
-            return TYPE_ORDER.indexOf(left.getClass()) - TYPE_ORDER.indexOf(right.getClass());
-        }
-        return switch (left) {
-            case Boolean flag -> flag.compareTo((Boolean) right);
-            case Long number -> number.compareTo((Long) right);
-            default -> DocumentVersion.ID_ORDER.compare((String) left, (String) right);
-        };
+        int typeOrder =
+                TYPE_ORDER.indexOf(ReferenceValues.getType(left)) - TYPE_ORDER.indexOf(ReferenceValues.getType(right));
+        return typeOrder != 0 ? typeOrder : ReferenceValues.compareScalars(left, right);
     }
 }

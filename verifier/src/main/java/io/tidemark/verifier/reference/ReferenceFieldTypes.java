@@ -2,13 +2,16 @@ package io.tidemark.verifier.reference;
 
 import io.tidemark.client.Filter;
 import io.tidemark.client.SearchRequest;
+import io.tidemark.client.Sort;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the fields that a search names with the attributes of the live documents. */
@@ -19,23 +22,27 @@ final class ReferenceFieldTypes {
 
     ReferenceFieldTypes(SearchRequest request, VersionTable.Snapshot snapshot) {
         addFilter(request.filter());
-        if (request.sort() != null) {
-            addOperands(request.sort().field(), List.of());
+        for (Sort sort = request.sort(); sort != null; sort = sort.next()) {
+            addOperands(sort.field(), List.of());
         }
         if (request.facets() != null) {
-            request.facets().forEach(field -> addOperands(field, List.of()));
+            request.facets().forEach(facet -> addOperands(facet.field(), List.of()));
         }
         operandTypes.forEach((field, expectedTypes) -> {
             Set<Class<?>> types = new HashSet<>();
+            boolean isKnown = false;
             for (int index = 0; index < snapshot.liveRows().length; index++) {
                 Object value = snapshot.getLiveVersion(index).attributes().get(field);
                 if (value != null) {
-                    types.add(value instanceof List ? String.class : value.getClass());
+                    isKnown = true;
+                    ReferenceValues.streamScalars(value)
+                            .map(ReferenceValues::getType)
+                            .forEach(types::add);
                 }
             }
-            if (types.isEmpty()) {
+            if (!isKnown) {
                 unknownFields.add(field);
-            } else if (!expectedTypes.isEmpty() && Collections.disjoint(types, expectedTypes)) {
+            } else if (!types.isEmpty() && !expectedTypes.isEmpty() && Collections.disjoint(types, expectedTypes)) {
                 mistypedFields.add(field);
             }
         });
@@ -58,12 +65,18 @@ final class ReferenceFieldTypes {
             case Filter.Not not -> addFilter(not.not());
             case Filter.Equal equal -> addOperands(equal.field(), List.of(equal.eq()));
             case Filter.In in -> addOperands(in.field(), in.in());
-            case Filter.Range range -> addOperands(range.field(), List.of(0L));
+            case Filter.Range range ->
+                addOperands(
+                        range.field(),
+                        Stream.of(range.gt(), range.gte(), range.lt(), range.lte())
+                                .filter(Objects::nonNull)
+                                .toList());
+            case Filter.Exists exists -> addOperands(exists.field(), List.of());
         }
     }
 
     private void addOperands(String field, List<Object> operands) {
         Set<Class<?>> types = operandTypes.computeIfAbsent(field, _ -> new HashSet<>());
-        operands.forEach(operand -> types.add(operand.getClass()));
+        operands.forEach(operand -> types.add(ReferenceValues.getType(operand)));
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.verifier.reference;
 
+import io.tidemark.client.Facet;
 import io.tidemark.client.Hit;
 import io.tidemark.client.LaneWeights;
 import io.tidemark.client.MatchMode;
@@ -110,12 +111,12 @@ public final class ReferenceSearch {
     Map<String, List<SearchResponse.FacetCount>> computeFacets() {
         int limit = Objects.requireNonNullElse(request.facetLimit(), DEFAULT_FACET_LIMIT);
         Map<String, List<SearchResponse.FacetCount>> facets = new HashMap<>();
-        for (String field : Objects.requireNonNullElse(request.facets(), List.<String>of())) {
+        for (Facet facet : Objects.requireNonNullElse(request.facets(), List.<Facet>of())) {
             facets.put(
-                    field,
+                    facet.field(),
                     ReferenceFacets.countValues(
                             getLane(SearchMode.KEYWORD).streamMatches().mapToObj(snapshot::getLiveVersion),
-                            field,
+                            facet,
                             limit));
         }
         return facets;

@@ -7,10 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The order of attribute values under a sort. */
 record ReferenceSort(Sort sort) {
-    private static final List<Class<?>> TYPE_ORDER = List.of(Long.class, String.class, Boolean.class);
+    private static final List<Class<?>> TYPE_ORDER = List.of(Number.class, String.class, Boolean.class);
 
     int compareDocuments(DocumentVersion left, DocumentVersion right) {
-        return Comparator.nullsLast(this::compareValues).compare(findValue(left), findValue(right));
+        int order = Comparator.nullsLast(this::compareValues).compare(findValue(left), findValue(right));
+        return order != 0 || sort.next() == null ? order : new ReferenceSort(sort.next()).compareDocuments(left, right);
     }
 
     private @Nullable Object findValue(DocumentVersion document) {
@@ -21,15 +22,12 @@ record ReferenceSort(Sort sort) {
     }
 
     private int compareValues(Object left, Object right) {
-        int typeOrder = TYPE_ORDER.indexOf(left.getClass()) - TYPE_ORDER.indexOf(right.getClass());
+        int typeOrder =
+                TYPE_ORDER.indexOf(ReferenceValues.getType(left)) - TYPE_ORDER.indexOf(ReferenceValues.getType(right));
         if (typeOrder != 0) {
             return typeOrder;
         }
-        int order = switch (left) {
-            case Long number -> number.compareTo((Long) right);
-            case Boolean flag -> flag.compareTo((Boolean) right);
-            default -> DocumentVersion.ID_ORDER.compare((String) left, (String) right);
-        };
+        int order = ReferenceValues.compareScalars(left, right);
         return sort.order() == Sort.Order.ASCENDING ? order : -order;
     }
 }

@@ -193,6 +193,8 @@ record OpenSearchRequests(PeerSettings settings, RepeatedTexts repeatedTexts, bo
                 bounds.keySet().removeIf("field"::equals);
                 yield Map.of("range", Map.of("integers." + range.field(), bounds));
             }
+            case Filter.Exists _ ->
+                throw new IllegalArgumentException("The OpenSearch peer does not translate the filter " + filter);
             case Filter.And and -> Map.of("bool", Map.of("filter", translateFilters(and.and())));
             case Filter.Or or -> Map.of("bool", Map.of("should", translateFilters(or.or()), "minimum_should_match", 1));
             case Filter.Not not -> Map.of("bool", Map.of("must_not", translateFilter(not.not())));

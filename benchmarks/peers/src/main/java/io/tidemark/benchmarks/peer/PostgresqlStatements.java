@@ -105,6 +105,8 @@ final class PostgresqlStatements {
                         + formatBound(attribute, "<=", range.lte() == null ? Long.MAX_VALUE : range.lte())
                         + ")";
             }
+            case Filter.Exists _ ->
+                throw new IllegalArgumentException("The PostgreSQL peer does not translate the filter " + filter);
             case Filter.And and -> joinFilters(and.and(), " AND ", "true");
             case Filter.Or or -> joinFilters(or.or(), " OR ", "false");
             case Filter.Not not -> "NOT (" + translateFilter(not.not()) + ")";
@@ -117,7 +119,7 @@ final class PostgresqlStatements {
                 .collect(Collectors.joining(",", "terms && ARRAY[", "]::text[]"));
     }
 
-    private static String formatBound(String attribute, String operator, @Nullable Long bound) {
+    private static String formatBound(String attribute, String operator, @Nullable Object bound) {
         return bound == null ? "" : " AND " + attribute + " " + operator + " '" + bound + "'";
     }
 

@@ -32,7 +32,7 @@ final class SearchParser {
     private static final int DEFAULT_RANK_WINDOW = 100;
     private static final int DEFAULT_FACET_LIMIT = 10;
     private static final int MAX_FACET_LIMIT = 1_000;
-    private static final int MAX_FACET_FIELD_COUNT = 16;
+
     private static final long MAX_CURSOR_TTL_MS = TimeUnit.DAYS.toMillis(365);
 
     /** A cursor has a document frequency for each query term. */
@@ -55,7 +55,7 @@ final class SearchParser {
     private int rankWindow;
     private boolean isExact;
     private boolean countsMatches;
-    private List<String> facetFields = List.of();
+    private SearchOptionParser.Facets facets = SearchOptionParser.Facets.NONE;
     private int facetLimit = DEFAULT_FACET_LIMIT;
     private FieldSelection fields = FieldSelection.SEARCH_DEFAULT;
     private @Nullable HighlightOptions highlight;
@@ -92,7 +92,10 @@ final class SearchParser {
                 rankWindow == 0 ? Math.max(DEFAULT_RANK_WINDOW, limit) : rankWindow,
                 isExact,
                 new ResponseOptions(
-                        fields, new Aggregation(countsMatches, facetFields, facetLimit), highlight, explains),
+                        fields,
+                        new Aggregation(countsMatches, facets.fields(), facets.intervals(), facetLimit),
+                        highlight,
+                        explains),
                 snapshot.createSnapshotRequest(),
                 snapshot.getTimeoutMs(),
                 cursorTtlMs,
@@ -117,10 +120,7 @@ final class SearchParser {
             case "rank_window" -> rankWindow = input.readOptionalInteger(1, Limits.MAX_HIT_COUNT, 0);
             case "exact" -> isExact = input.readFlag();
             case "count" -> countsMatches = input.readFlag();
-            case "facets" ->
-                facetFields = isNull
-                        ? facetFields
-                        : input.readDistinctElements(MAX_FACET_FIELD_COUNT, JsonInput::readAttributeName);
+            case "facets" -> facets = isNull ? facets : SearchOptionParser.readFacets(input);
             case "facet_limit" -> facetLimit = input.readOptionalInteger(1, MAX_FACET_LIMIT, facetLimit);
             case "fields" -> fields = isNull ? fields : SearchOptionParser.readFields(input);
             case "highlight" -> highlight = SearchOptionParser.readHighlight(input);
@@ -144,7 +144,7 @@ final class SearchParser {
             refuseKeywordOption("exclusions", hasExclusions);
             refuseKeywordOption("prefix", hasPrefix);
             refuseKeywordOption("count", countsMatches);
-            refuseKeywordOption("facets", !facetFields.isEmpty());
+            refuseKeywordOption("facets", !facets.fields().isEmpty());
         }
     }
 

@@ -5,6 +5,7 @@ import io.tidemark.api.Limits;
 import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
+import io.tidemark.api.proto.IntegerList;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.StringList;
 import io.tidemark.api.proto.Texts;
@@ -230,16 +231,26 @@ public final class WriteParser {
 
     private Value readAttributeValue() {
         if (input.getToken() != JsonToken.START_ARRAY) {
-            return FilterParser.readScalar(input, "a string, an integer, a boolean, an array of strings or null");
+            return FilterParser.readScalar(
+                    input, "a string, a number, a boolean, an array of strings or of integers, or null");
         }
-        StringList.Builder list = StringList.newBuilder();
+        StringList.Builder strings = StringList.newBuilder();
+        IntegerList.Builder integers = IntegerList.newBuilder();
         while (input.advanceElement()) {
             if (++documentElementCount > Limits.MAX_ARRAY_ELEMENT_COUNT) {
                 throw input.refuseValue("exceeds the limit of " + Limits.MAX_ARRAY_ELEMENT_COUNT
                         + " array elements in a document; remove some");
             }
-            list.addValues(input.readString());
+            // The first element decides the type of the array.
+            if (integers.getValuesCount() > 0
+                    || (strings.getValuesCount() == 0 && input.getToken().isNumeric())) {
+                integers.addValues(input.readInteger(Long.MIN_VALUE, Long.MAX_VALUE));
+            } else {
+                strings.addValues(input.readString());
+            }
         }
-        return Value.newBuilder().setStringList(list).build();
+        return integers.getValuesCount() > 0
+                ? Value.newBuilder().setIntegerList(integers).build()
+                : Value.newBuilder().setStringList(strings).build();
     }
 }

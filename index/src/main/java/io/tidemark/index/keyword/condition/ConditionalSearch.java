@@ -5,7 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
-import io.tidemark.index.facet.FacetCounter;
+import io.tidemark.index.facet.RowCounter;
 import io.tidemark.index.keyword.block.BlockTerms;
 import io.tidemark.index.keyword.scan.BlockFilter;
 import io.tidemark.index.keyword.scan.Bm25;
@@ -95,7 +95,7 @@ public final class ConditionalSearch {
         };
         long sizeBytes = 0;
         for (String field : request.getFacetFieldsList()) {
-            FacetCounter counter = new FacetCounter(field);
+            RowCounter counter = RowCounter.createCounter(request, field);
             for (BlockMatches block : blocks) {
                 deadlineCheck.run();
                 counter.countRows(block.toRowSet());

@@ -4,74 +4,45 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.SortKey;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.api.proto.Sort;
+import io.tidemark.index.attribute.AttributeIterator;
+import io.tidemark.index.keyword.condition.SingleKeySort.BlockRows;
+import io.tidemark.index.keyword.condition.SingleKeySort.Hit;
 import io.tidemark.index.keyword.scan.Bm25;
 import io.tidemark.index.keyword.scan.SearchTimeout;
-import io.tidemark.index.sort.IntegerField;
-import io.tidemark.index.sort.NonIntegerField;
-import io.tidemark.index.spi.RowSet;
-import io.tidemark.index.spi.Rows;
+import io.tidemark.index.sort.TiedRows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
-import org.apache.lucene.util.FixedBitSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the first matches by {@link SortKey}, then by id. Not thread-safe. */
+/**
+ * Collects the first matches by {@link SortKey}, then by id. Only the ties at the two ends of the page need a further key to decide
+ * which rows are on it, so each such tie is sorted as a set of its own. See journal/attribute-features.md.
+ */
 final class SortedHits {
-    private final String fieldName;
-    private final IntegerField field;
-    private final boolean isAscending;
-    private final Comparator<SortKey> keyOrder;
-    private final int hitCount;
-
-    /** The key of the previous page's last hit; null on page one. */
-    private final @Nullable SortKey afterKey;
-
-    private final ByteString afterId;
-    /** The last hit is at the head. */
-    private final PriorityQueue<Hit> hits = new PriorityQueue<>((left, right) -> compareHits(right, left));
-
-    private record Hit(BlockMatches block, int rank, SortKey key) {
-        Rows getRows() {
-            return block.terms.getBlock().rows;
-        }
-
-        int getSourceRow() {
-            return block.terms.getBlock().getSourceRowAtRank(rank);
-        }
-
-        int getRow() {
-            return block.terms.getBlock().fromRank(rank);
-        }
-
-        ByteString getId() {
-            return getRows().getId(getSourceRow());
-        }
-    }
+    private final KeywordRequest request;
 
     SortedHits(KeywordRequest request) {
-        isAscending = request.getSort().getIsAscending();
-        keyOrder = SortKey.getOrder(isAscending);
-        fieldName = request.getSort().getField();
-        field = new IntegerField(fieldName, isAscending);
-        hitCount = request.getHitCount();
-        afterKey = request.hasAfter() ? SortKey.fromSearchAfter(request.getAfter()) : null;
-        afterId = request.getAfter().getId();
+        this.request = request;
     }
 
     Hits collectHits(List<BlockMatches> blocks, Bm25 scorer, BooleanSupplier isAbandoned) {
-        // Ids often grow with the sort value, as with a creation time. The best blocks then come first.
-        List<BlockMatches> bestFirst = isAscending ? blocks : blocks.reversed();
-        if (afterKey == null || afterKey.type() == SortKey.Type.INTEGER) {
-            bestFirst.forEach(this::collectIntegerRows);
-        }
-        if (hits.size() < hitCount) {
-            collectOtherRows(bestFirst, isAbandoned);
+        Sort sort = request.getSort();
+        List<BlockRows> rows = removeEmptyBlocks(blocks.stream().map(block -> new BlockRows(block, block.toRowSet())));
+        SortKey afterKey = request.hasAfter() ? SortKey.fromSearchAfter(request.getAfter()) : null;
+        List<Hit> hits = selectHits(sort, rows, request.getHitCount(), afterKey, isAbandoned);
+        if (sort.hasNext()) {
+            hits = hits.stream()
+                    .map(hit -> readAllKeys(hit, isAbandoned))
+                    .sorted(Comparator.comparing(Hit::key, SortKey.getOrder(sort))
+                            .thenComparing(Hit::getId, ByteString.unsignedLexicographicalComparator()))
+                    .toList();
         }
         Hits.Builder result = Hits.newBuilder();
-        for (Hit hit : hits.stream().sorted(this::compareHits).toList()) {
+        for (Hit hit : hits) {
             result.addIds(hit.getId())
                     .addScores(scorer.scoreRow(
                             hit.block().terms, hit.getRow(), hit.block().getPrefixScore(hit.getRow())))
@@ -81,84 +52,72 @@ final class SortedHits {
         return result.build();
     }
 
-    private void collectIntegerRows(BlockMatches block) {
-        long start = isAscending ? Long.MIN_VALUE : Long.MAX_VALUE;
-        long first = afterKey == null ? start : afterKey.number();
-        long last = hits.size() < hitCount ? ~start : hits.element().key().number();
-        field.visitValues(
-                block.toRowSet(),
-                Math.min(first, last),
-                Math.max(first, last),
-                (rank, value) -> offerHit(new Hit(block, rank, SortKey.ofInteger(value))));
+    /** Returns the first {@code hitCount} rows after the cursor. They are in order only if {@code sort} has one key. */
+    private List<Hit> selectHits(
+            Sort sort, List<BlockRows> rows, int hitCount, @Nullable SortKey afterKeys, BooleanSupplier isAbandoned) {
+        if (!sort.hasNext()) {
+            return new SingleKeySort(
+                            sort, hitCount, afterKeys, request.getAfter().getId())
+                    .collectHits(rows, isAbandoned);
+        }
+        checkTimeout(isAbandoned);
+        List<Hit> hits = new ArrayList<>();
+        SortKey afterKey = afterKeys == null ? null : afterKeys.withoutNext();
+        // The broker issues no cursor inside a tie of truncated keys.
+        if (afterKeys != null && afterKey != null && !afterKey.isTruncated()) {
+            hits.addAll(selectHits(
+                    sort.getNext(),
+                    findTiedRows(sort, rows, afterKey),
+                    hitCount,
+                    afterKeys.getNextOrMissing(),
+                    isAbandoned));
+        }
+        int remainingCount = hitCount - hits.size();
+        if (remainingCount == 0) {
+            return hits;
+        }
+        // One further hit shows whether the page ends inside a tie.
+        List<Hit> laterHits =
+                new SingleKeySort(sort, remainingCount + 1, afterKey, null).collectHits(rows, isAbandoned);
+        SortKey endKey = laterHits.size() > remainingCount ? laterHits.getLast().key() : null;
+        laterHits.stream()
+                .limit(remainingCount)
+                .filter(hit -> hit.key().isTruncated() || !hit.key().equals(endKey))
+                .forEach(hits::add);
+        if (endKey != null && hits.size() < hitCount) {
+            hits.addAll(selectHits(
+                    sort.getNext(), findTiedRows(sort, rows, endKey), hitCount - hits.size(), null, isAbandoned));
+        }
+        return hits;
     }
 
-    private void collectOtherRows(List<BlockMatches> blocks, BooleanSupplier isAbandoned) {
-        NonIntegerField otherValues = new NonIntegerField(fieldName, isAscending);
-        List<FixedBitSet> remainingRows = new ArrayList<>(blocks.size());
-        for (BlockMatches block : blocks) {
-            SearchTimeout.checkTimeout(isAbandoned, "sorted strings; raise it, or add a filter");
-            RowSet rows = findRowsWithoutInteger(block);
-            otherValues.drainRows(rows, new NonIntegerField.KeyCollector() {
-                @Override
-                public int compareWithPage(int rank, SortKey key) {
-                    return compareHitWithPage(new Hit(block, rank, key));
-                }
-
-                @Override
-                public void collectRow(int rank, SortKey key) {
-                    offerHit(new Hit(block, rank, key));
-                }
-            });
-            remainingRows.add(rows.bits());
-        }
-        if (hits.size() == hitCount) {
-            return;
-        }
-        for (int index = 0; index < blocks.size(); index++) {
-            BlockMatches block = blocks.get(index);
-            block.visitById(
-                    remainingRows.get(index),
-                    SortKey.MISSING.equals(afterKey) ? afterId : null,
-                    rank -> offerHit(new Hit(block, rank, SortKey.MISSING)));
-        }
+    private static List<BlockRows> findTiedRows(Sort sort, List<BlockRows> blocks, SortKey key) {
+        TiedRows tiedRows = new TiedRows(sort, key);
+        return removeEmptyBlocks(
+                blocks.stream().map(rows -> new BlockRows(rows.block(), tiedRows.selectRows(rows.ranks()))));
     }
 
-    private RowSet findRowsWithoutInteger(BlockMatches block) {
-        RowSet matches = block.toRowSet();
-        FixedBitSet rows = matches.bits().clone();
-        field.visitValues(matches, Long.MIN_VALUE, Long.MAX_VALUE, (rank, _) -> {
-            rows.clear(rank);
-            return true;
-        });
-        return new RowSet(matches.rows(), rows, matches.toSourceRow());
+    private static List<BlockRows> removeEmptyBlocks(Stream<BlockRows> blocks) {
+        return blocks.filter(rows -> !rows.ranks().bits().scanIsEmpty()).toList();
     }
 
-    /** Returns false if the page is full of earlier hits. */
-    private boolean offerHit(Hit hit) {
-        int position = compareHitWithPage(hit);
-        if (position == 0 && hit.block().verifyRow(hit.getRow())) {
-            hits.add(hit);
-            if (hits.size() > hitCount) {
-                hits.remove();
-            }
-        }
-        return position <= 0;
+    private Hit readAllKeys(Hit hit, BooleanSupplier isAbandoned) {
+        checkTimeout(isAbandoned);
+        return new Hit(
+                hit.block(),
+                hit.rank(),
+                readKeys(request.getSort(), hit.getRows().getAttributes(hit.getSourceRow())));
     }
 
-    /** Returns -1 for a hit of an earlier page, 1 if the page is full of earlier hits, and otherwise 0. */
-    private int compareHitWithPage(Hit hit) {
-        if (hits.size() == hitCount && compareHits(hit, hits.element()) > 0) {
-            return 1;
-        }
-        if (afterKey == null) {
-            return 0;
-        }
-        int order = keyOrder.compare(hit.key(), afterKey);
-        return order < 0 || (order == 0 && hit.getRows().compareId(hit.getSourceRow(), afterId) <= 0) ? -1 : 0;
+    private static SortKey readKeys(Sort sort, ByteString serialized) {
+        AttributeIterator attributes = new AttributeIterator(serialized);
+        SortKey key = attributes.advanceToName(sort.getFieldBytes())
+                ? SortKey.fromValue(attributes.decodeValue(), sort.getIsAscending())
+                : SortKey.MISSING;
+        return sort.hasNext() ? key.withNext(readKeys(sort.getNext(), serialized)) : key;
     }
 
-    private int compareHits(Hit left, Hit right) {
-        int order = keyOrder.compare(left.key(), right.key());
-        return order != 0 ? order : left.getRows().compareId(left.getSourceRow(), right.getId());
+    private static void checkTimeout(BooleanSupplier isAbandoned) {
+        SearchTimeout.checkTimeout(isAbandoned, "sorted by several keys; raise it, or add a filter");
     }
 }

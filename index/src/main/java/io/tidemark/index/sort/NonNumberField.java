@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one field's strings, arrays and booleans for a sort. */
-public final class NonIntegerField {
+public final class NonNumberField {
     private final ByteString name;
     private final boolean isAscending;
 
@@ -27,7 +27,7 @@ public final class NonIntegerField {
         void collectRow(int bit, SortKey key);
     }
 
-    public NonIntegerField(String field, boolean isAscending) {
+    public NonNumberField(String field, boolean isAscending) {
         this.name = ByteString.copyFromUtf8(field);
         this.isAscending = isAscending;
         prefixes = List.of(
@@ -37,7 +37,7 @@ public final class NonIntegerField {
 
     /**
      * Collects, once each, at least the rows that have a value and belong on the page. If the collector reports no row to follow
-     * the page, only the rows without a value remain in {@code rowSet}, which must have no row with an integer.
+     * the page, only the rows without a value remain in {@code rowSet}, which must have no row with a number.
      */
     public void drainRows(RowSet rowSet, KeyCollector collector) {
         AttributeIndex index = rowSet.rows().getAttributeIndex();

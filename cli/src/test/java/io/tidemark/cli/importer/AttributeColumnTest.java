@@ -1,0 +1,46 @@
+package io.tidemark.cli.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.Json;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class AttributeColumnTest {
+    @Test
+    void convertsDecimalsAndListsOfIntegers() {
+        assertThat(convertJson("n", "1.5")).isEqualTo(1.5);
+        assertThat(convertJson("n", "2.0")).isEqualTo(2L);
+        assertThat(convertJson("n", "1e300")).isEqualTo(1e300);
+        assertThat(convertJson("n:decimal", "\" -0.25 \"")).isEqualTo(-0.25);
+        assertThat(convertJson("n", "[1, 9223372036854775807]")).isEqualTo(List.of(1L, Long.MAX_VALUE));
+        for (String json : List.of("\"1, -2\"", "\"[1, -2]\"", "\"{1,-2}\"", "[\"1\", -2]")) {
+            assertThat(convertJson("n:integers", json)).isEqualTo(List.of(1L, -2L));
+        }
+    }
+
+    @Test
+    void refusesOtherNumbersByName() {
+        Map.of(
+                        "[1, 1.5]",
+                        "n",
+                        "[9223372036854775808]",
+                        "n",
+                        "\"1,5\"",
+                        "n:decimal",
+                        "\"1e999\"",
+                        "n:decimal",
+                        "\"NaN\"",
+                        "n:decimal",
+                        "[1, null]",
+                        "n:integers")
+                .forEach((json, option) -> assertThatThrownBy(() -> convertJson(option, json))
+                        .hasMessageStartingWith("attribute 'n' is "));
+    }
+
+    private static Object convertJson(String option, String json) {
+        return AttributeColumn.parseOption(option).convertValue(Json.MAPPER.readTree(json));
+    }
+}

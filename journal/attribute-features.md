@@ -28,3 +28,20 @@ filter, and the one-key scan sorts it by the next key. All keys are read only fo
 
 In float64, `0.3 / 0.1` is below 3, which would count 0.3 under 0.2. Bounds are therefore defined in decimal arithmetic. A float64 division decides
 whenever its quotient is clearly not an integer. `facet_limit` does not apply, because its default would cut a year to ten weeks.
+
+## Timing
+
+Median of 11 requests in ms, with `"match": "filter"` and `"count": true`, on two partitions. This is one run on a busy shared machine, with a new
+connection for each request, so it shows only large differences.
+
+| Option | 2,000 documents | 300,000 |
+|---|--:|--:|
+| None | 2.3 | 2.2 |
+| `"exists": false` | 2.3 | 3.2 |
+| Range of strings; of decimals | 2.1; 2.4 | 3.1; 3.2 |
+| `in` on arrays of integers | 2.0 | 2.5 |
+| One; two; three sort keys, the first with five values | 2.1; 2.4; 2.6 | 2.2; 2.7; 2.9 |
+| Facet with five values | 2.1 | 2.7 |
+| Weeks of unique timestamps; 400 intervals of decimals | 2.2; 3.3 | 17.3; 13.4 |
+
+Intervals remain the slowest: they decode and divide each distinct value. Finding each interval's range of ordinals once would avoid that.

@@ -367,7 +367,8 @@ class StalledClientTest {
             await().atMost(TIMEOUT).ignoreExceptions().until(() -> {
                 // A failure to open a file is logged with its path, and does not close the port.
                 boolean hasFailed = Files.readString(cluster.getLogFile("broker-0"))
-                        .contains("java.io.IOException: Too many open files");
+                        .lines()
+                        .anyMatch(line -> line.contains("accept(..) failed") && line.contains("Too many open files"));
                 if (!hasFailed) {
                     sendText("");
                 }

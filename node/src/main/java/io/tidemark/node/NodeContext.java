@@ -70,6 +70,9 @@ public final class NodeContext implements AutoCloseable {
         InetAddress address = ListenAddress.resolveHost(config.host(), credentials != null);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(new InetSocketAddress(address, config.rpcPort()))
                 .sslContext(credentials == null ? null : credentials.getRpcServerContext())
+                .bossEventLoopGroup(NetworkLoop.getGroup())
+                .workerEventLoopGroup(NetworkLoop.getGroup())
+                .channelType(NetworkLoop.getServerChannelType())
                 .fallbackHandlerRegistry(namespace.restrictServices(services))
                 .directExecutor()
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
@@ -159,6 +162,8 @@ public final class NodeContext implements AutoCloseable {
                 "dns:///" + UrlEscapers.urlPathSegmentEscaper().escape(address));
         setSocketOptions(builder::withOption);
         return (credentials == null ? builder.usePlaintext() : builder.sslContext(credentials.getRpcClientContext()))
+                .eventLoopGroup(NetworkLoop.getGroup())
+                .channelType(NetworkLoop.getChannelType())
                 .proxyDetector(target -> null)
                 .disableServiceConfigLookUp()
                 .directExecutor()

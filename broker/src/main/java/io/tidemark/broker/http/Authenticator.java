@@ -1,7 +1,7 @@
 package io.tidemark.broker.http;
 
-import io.helidon.http.HeaderNames;
-import io.helidon.http.Headers;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpHeaderNames;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpHeaders;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.security.Access;
@@ -70,11 +70,11 @@ public final class Authenticator {
         lastReadFile = file;
     }
 
-    ApiKey authenticateRequest(Headers headers) {
+    ApiKey authenticateRequest(HttpHeaders headers) {
         if (path == null && keysByHash.isEmpty()) {
             return LOOPBACK_KEY;
         }
-        String authorization = headers.first(HeaderNames.AUTHORIZATION).orElse("");
+        String authorization = headers.get(HttpHeaderNames.AUTHORIZATION, "");
         if (!authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             throw new TidemarkException(
                     ErrorCode.UNAUTHORIZED, "This cluster needs an API key; send 'Authorization: Bearer KEY'");

@@ -1,13 +1,6 @@
 package io.tidemark.broker.http;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.helidon.common.uri.UriQuery;
-import io.helidon.http.Header;
-import io.helidon.http.HeaderNames;
-import io.helidon.http.HeaderValues;
-import io.helidon.http.Method;
-import io.helidon.webserver.CloseConnectionException;
-import io.helidon.webserver.http.ServerResponse;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.admission.MemoryBudget;
@@ -19,7 +12,6 @@ import io.tidemark.broker.json.BatchParser.Item;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.Responses;
 import io.tidemark.security.ApiKey;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -41,10 +33,8 @@ import org.slf4j.LoggerFactory;
  */
 final class BatchRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(BatchRunner.class);
-    private static final Header CONTENT_TYPE =
-            HeaderValues.createCached(HeaderNames.CONTENT_TYPE, "application/x-ndjson");
     private static final Set<String> OPERATIONS = Set.of("search", "get", "write");
-    private static final int BUFFER_BYTES = 32 << 10;
+
     private static final Item DISCARDED_ITEM = new Item("", BatchParser.UNLIMITED_RESPONSE_BYTES, new byte[0]);
 
     /** A batch holds this for each unanswered request, also for a refused one. */
@@ -73,17 +63,14 @@ final class BatchRunner {
     }
 
     /** {@code bodyMemory} holds {@code items}, which must be mutable. */
-    void runBatch(List<Item> items, Reservation bodyMemory, ApiKey key, long arrivalNanos, ServerResponse response) {
+    void runBatch(List<Item> items, Reservation bodyMemory, ApiKey key, long arrivalNanos, ResponseStream output)
+            throws IOException {
         bodyMemory.reserveBytes(ITEM_BYTES * items.size());
         BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>();
         @Nullable BatchShare[] shares = startRequests(items, bodyMemory, key, arrivalNanos, outcomes);
         int pendingCount = items.size();
         try {
-            OutputStream output = new BufferedOutputStream(
-                    ClientConnection.CURRENT
-                            .get()
-                            .monitorOutput(response.header(CONTENT_TYPE).outputStream()),
-                    BUFFER_BYTES);
+            output.setContentType("application/x-ndjson");
             while (pendingCount > 0) {
                 // Every request ends by its own deadline.
                 Outcome outcome = Uninterruptibles.takeUninterruptibly(outcomes);
@@ -99,10 +86,9 @@ final class BatchRunner {
                     output.flush();
                 }
             }
-            output.close();
-        } catch (IOException | RuntimeException e) {
+        } catch (RuntimeException e) {
             // An error response would tell the client that none of the batch's writes has committed.
-            throw new CloseConnectionException("The batch's response failed", e);
+            throw new IOException("The batch's response failed", e);
         } finally {
             for (; pendingCount > 0; pendingCount--) {
                 Outcome outcome = Uninterruptibles.takeUninterruptibly(outcomes);
@@ -228,12 +214,7 @@ final class BatchRunner {
             JsonBody body = request.route()
                     .handler()
                     .apply(new Exchange(
-                            UriQuery.empty(),
-                            request.item()::body,
-                            request.collectionName(),
-                            key,
-                            arrivalNanos,
-                            memory));
+                            Map.of(), request.item()::body, request.collectionName(), key, arrivalNanos, memory));
             request.timedRoute().timer().record(System.nanoTime() - arrivalNanos, TimeUnit.NANOSECONDS);
             return new Outcome(request.index(), 200, body, memory);
         } catch (RuntimeException | Error e) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.OptionalLong;
 
 /**
@@ -40,7 +41,7 @@ record BodyReader(RequestBody body, byte[] prefix, Reservation memory) {
     static byte[] readPrefix(RequestBody body) {
         checkDeclaredLength(body);
         try {
-            return ClientConnection.CURRENT.get().monitorInput(body).readNBytes(PREFIX_BYTES);
+            return body.readNBytes(PREFIX_BYTES);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -61,20 +62,19 @@ record BodyReader(RequestBody body, byte[] prefix, Reservation memory) {
             return prefix;
         }
         memory.reserveBytes(BODY_MEMORY_FACTOR * declaredLength.orElse(CHUNKED_PREFIX_BYTES));
-        try (InputStream input = new SequenceInputStream(
-                new ByteArrayInputStream(prefix), ClientConnection.CURRENT.get().monitorInput(body))) {
+        try {
             return declaredLength.isPresent()
-                    ? readDeclaredBody(input, (int) declaredLength.getAsLong())
-                    : readChunkedBody(input);
+                    ? readDeclaredBody((int) declaredLength.getAsLong())
+                    : readChunkedBody(new SequenceInputStream(new ByteArrayInputStream(prefix), body));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static byte[] readDeclaredBody(InputStream input, int length) throws IOException {
-        byte[] body = new byte[length];
-        ByteStreams.readFully(input, body);
-        return body;
+    private byte[] readDeclaredBody(int length) throws IOException {
+        byte[] content = Arrays.copyOf(prefix, length);
+        ByteStreams.readFully(body, content, prefix.length, length - prefix.length);
+        return content;
     }
 
     private byte[] readChunkedBody(InputStream input) throws IOException {

@@ -2,14 +2,12 @@ package io.tidemark.broker.http;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
-import io.helidon.http.Header;
-import io.helidon.http.HeaderName;
-import io.helidon.http.HeaderNames;
-import io.helidon.http.HeaderValues;
-import io.helidon.http.Headers;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpHeaderNames;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpHeaders;
+import io.grpc.netty.shaded.io.netty.util.AsciiString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,18 +16,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class BrowserGuard {
     /** A page may load only this broker's files, run no inline code, assign no markup, and appear in no frame. */
-    static final List<Header> CONTENT_HEADERS = List.of(
-            HeaderValues.createCached(
-                    "Content-Security-Policy",
-                    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
-                            + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
-                            + " require-trusted-types-for 'script'; trusted-types 'none'"),
-            HeaderValues.createCached("X-Content-Type-Options", "nosniff"),
-            HeaderValues.createCached("Cross-Origin-Resource-Policy", "same-origin"),
-            HeaderValues.createCached("Cross-Origin-Opener-Policy", "same-origin"),
-            HeaderValues.createCached(HeaderNames.CACHE_CONTROL, "no-cache"));
+    static final Map<String, String> CONTENT_HEADERS = Map.of(
+            "Content-Security-Policy",
+            "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+                    + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+                    + " require-trusted-types-for 'script'; trusted-types 'none'",
+            "X-Content-Type-Options",
+            "nosniff",
+            "Cross-Origin-Resource-Policy",
+            "same-origin",
+            "Cross-Origin-Opener-Policy",
+            "same-origin",
+            "Cache-Control",
+            "no-cache");
 
-    private static final HeaderName FETCH_SITE = HeaderNames.create("Sec-Fetch-Site");
+    private static final AsciiString FETCH_SITE = AsciiString.cached("Sec-Fetch-Site");
 
     private final boolean requiresLoopbackHost;
     /** Saves parsing the same header on each request. */
@@ -41,9 +42,9 @@ final class BrowserGuard {
     }
 
     /** Refuses what another origin can send without an Origin header: an image, a script, a frame or a link. */
-    static void checkFetchSite(Headers headers) {
+    static void checkFetchSite(HttpHeaders headers) {
         if (headers.contains(FETCH_SITE)) {
-            String site = headers.get(FETCH_SITE).get();
+            String site = headers.get(FETCH_SITE);
             if (!site.equals("same-origin") && !site.equals("none")) {
                 throw new TidemarkException(
                         ErrorCode.FORBIDDEN,
@@ -53,8 +54,8 @@ final class BrowserGuard {
         }
     }
 
-    void checkHeaders(Headers headers) {
-        String host = headers.first(HeaderNames.HOST).orElse("");
+    void checkHeaders(HttpHeaders headers) {
+        String host = headers.get(HttpHeaderNames.HOST, "");
         if (requiresLoopbackHost && !host.equals(acceptedHost)) {
             if (!isLoopbackHost(host)) {
                 throw new TidemarkException(
@@ -64,8 +65,8 @@ final class BrowserGuard {
             }
             acceptedHost = host;
         }
-        if (headers.contains(HeaderNames.ORIGIN)) {
-            String origin = headers.get(HeaderNames.ORIGIN).get();
+        if (headers.contains(HttpHeaderNames.ORIGIN)) {
+            String origin = headers.get(HttpHeaderNames.ORIGIN);
             if (!origin.equalsIgnoreCase("http://" + host) && !origin.equalsIgnoreCase("https://" + host)) {
                 throw new TidemarkException(
                         ErrorCode.FORBIDDEN,

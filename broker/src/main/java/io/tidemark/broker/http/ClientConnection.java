@@ -1,162 +1,288 @@
 package io.tidemark.broker.http;
 
-import io.helidon.webserver.CloseConnectionException;
-import io.tidemark.broker.admission.CarrierThreads;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelFuture;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.channel.ChannelPromise;
+import io.grpc.netty.shaded.io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.grpc.netty.shaded.io.netty.handler.codec.DecoderException;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpContent;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpRequest;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpResponse;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpResponseEncoder;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpResponseStatus;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpUtil;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpVersion;
+import io.tidemark.node.NetworkLoop;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Tells {@link ConnectionMonitor} whether the thread of one connection waits for its client, and how much it transfers. */
-final class ClientConnection {
-    /** Bound in each connection's thread. */
-    static final ScopedValue<ClientConnection> CURRENT = ScopedValue.newInstance();
-
-    /** Bounds one socket write, so that the progress of a large one is visible. */
-    private static final int MAX_WRITE_BYTES = 64 << 10;
+/**
+ * One client's connection. Its event loop reads and writes the socket, and each request runs on a virtual thread of its own.
+ * A request passes these steps before the next one is decoded:
+ *
+ * <ol>
+ *   <li>Its head arrives, which sets {@link #body}.
+ *   <li>Its thread starts at the end of that socket read, so a small body needs no further hand-off.
+ *   <li>The socket accepts the last byte of its response, which sets {@link #isAnswered}.
+ *   <li>The rest of its body is discarded. The connection closes instead if that body may never end.
+ * </ol>
+ */
+final class ClientConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
 
     /** Lets a client finish a request that it has begun, because a reset would discard the refusal. */
-    private static final Duration REFUSAL_LINGER = Duration.ofMillis(500);
+    private static final long REFUSAL_LINGER_MS = 500;
 
     enum State {
-        /** Waits for the headers of a request. */
+        /** Waits for the head of a request. */
         IDLE,
         PROCESSING,
-        /** Reads a request body or writes a response. */
-        TRANSFERRING,
-        CLOSED
+        /** Waits for the client to send a body or to read a response. */
+        TRANSFERRING
     }
 
-    interface Transfer {
-        /** Returns the number of bytes, or -1 at the end of the input. */
-        int transferBytes() throws IOException;
-    }
+    private final Channel channel;
+    private final NetworkLoop loop;
+    private final RequestDispatcher dispatcher;
+    private final RequestDecoder decoder = new RequestDecoder();
 
-    private final RequestFramer framer;
-    private final Thread thread = Thread.currentThread();
-    private final AtomicReference<State> state = new AtomicReference<>(State.IDLE);
-    private volatile long transferredBytes;
+    // Only the event loop writes these.
+    private final AtomicLong transferredBytes = new AtomicLong();
     private final AtomicLong responseBytes = new AtomicLong();
+    private volatile @Nullable RequestBody body;
+    private volatile boolean isWriting;
+    private volatile boolean isAnswered;
 
-    ClientConnection(RequestFramer framer) {
-        this.framer = framer;
+    // Confined to the event loop.
+    private @Nullable HttpRequest unstartedHead;
+    private boolean isLastRequest;
+    private boolean isInputEnded;
+
+    private ClientConnection(Channel channel, RequestDispatcher dispatcher) {
+        this.channel = channel;
+        this.loop = (NetworkLoop) channel.eventLoop();
+        this.dispatcher = dispatcher;
     }
 
-    RequestFramer getFramer() {
-        return framer;
+    static ClientConnection attachTo(Channel channel, RequestDispatcher dispatcher) {
+        ClientConnection connection = new ClientConnection(channel, dispatcher);
+        channel.pipeline().addLast(connection.decoder, new HttpResponseEncoder(), connection);
+        return connection;
     }
 
     State getState() {
-        return state.get();
+        RequestBody current = body;
+        if (current == null) {
+            return State.IDLE;
+        }
+        return isWriting || isAnswered || current.isAwaitingInput() ? State.TRANSFERRING : State.PROCESSING;
     }
 
     long getTransferredBytes() {
-        return transferredBytes;
+        return transferredBytes.get();
     }
 
-    /** Returns the bytes of the current streamed response that the socket has accepted. */
+    /** Returns the bytes of the current response that the socket has accepted. */
     long getResponseBytes() {
         return responseBytes.get();
     }
 
-    /** Throws if the monitor has closed the connection. */
-    void enterState(State next) {
-        if (next == State.IDLE) {
-            responseBytes.set(0);
+    boolean isDraining() {
+        return dispatcher.isDraining();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof HttpRequest head && channel.isActive()) {
+            body = new RequestBody(head, this);
+            unstartedHead = head;
+            isLastRequest = !HttpUtil.isKeepAlive(head);
         }
-        State current = state.get();
-        if (current == State.CLOSED || !state.compareAndSet(current, next)) {
-            throw new CloseConnectionException("The client stalled");
+        if (message instanceof HttpContent content) {
+            try {
+                receiveContent(content);
+            } finally {
+                content.release();
+            }
         }
     }
 
-    /** Interrupts the connection's thread, which closes its socket, unless it has left {@code expected}. */
-    void closeInState(State expected) {
-        if (state.compareAndSet(expected, State.CLOSED)) {
-            thread.interrupt();
+    private void receiveContent(HttpContent content) {
+        RequestBody current = body;
+        if (current == null) {
+            return;
         }
+        transferredBytes.addAndGet(content.content().readableBytes());
+        current.addContent(content);
+        if (isAnswered) {
+            current.discardBytes();
+        } else if (current.isFull()) {
+            channel.config().setAutoRead(false);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        HttpRequest head = unstartedHead;
+        RequestBody current = body;
+        if (head != null && current != null) {
+            unstartedHead = null;
+            long arrivalNanos = System.nanoTime();
+            loop.addRequestCount(1);
+            Thread.startVirtualThread(() -> runRequest(head, current, arrivalNanos));
+        }
+        advanceRequest();
+    }
+
+    private void runRequest(HttpRequest head, RequestBody requestBody, long arrivalNanos) {
+        Runnable lastStep = this::abortConnection;
+        try {
+            ResponseStream response = new ResponseStream(this);
+            dispatcher.dispatchRequest(head, requestBody, response, arrivalNanos);
+            HttpContent lastPart = response.takeLastPart();
+            lastStep = () -> finishResponse(lastPart, response.closesConnection());
+        } catch (IOException _) {
+            // The client has gone, or the response cannot be completed.
+        } finally {
+            Runnable step = lastStep;
+            loop.execute(() -> {
+                loop.addRequestCount(-1);
+                step.run();
+            });
+        }
+    }
+
+    private void finishResponse(HttpContent lastPart, boolean closesConnection) {
+        isLastRequest |= closesConnection;
+        var _ = writePart(lastPart, channel.newPromise()).addListener(write -> {
+            isAnswered = true;
+            if (write.isSuccess()) {
+                advanceRequest();
+            } else {
+                abortConnection();
+            }
+        });
+    }
+
+    /** Takes the last step of an answered request, and closes a connection that has no further request. */
+    private void advanceRequest() {
+        RequestBody answered = isAnswered ? body : null;
+        if (answered != null && channel.isActive()) {
+            if (!answered.isDiscardable() || (answered.isComplete() && isLastRequest)) {
+                var _ = channel.close();
+                return;
+            }
+            channel.config().setAutoRead(true);
+            if (answered.isComplete()) {
+                body = null;
+                isAnswered = false;
+                responseBytes.set(0);
+                decoder.resumeDecoding(channel.pipeline().context(decoder));
+            }
+        }
+        if (isInputEnded) {
+            RequestBody current = body;
+            if (current == null || isAnswered) {
+                var _ = channel.close();
+            } else {
+                current.endInput();
+            }
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            channelInactive(context);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        isInputEnded = true;
+        channelReadComplete(context);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // A failed TLS handshake is a DecoderException.
+        if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+            LOGGER.error("The connection from {} failed", channel.remoteAddress(), cause);
+        }
+        abortConnection();
+    }
+
+    /** Reads more of the current body, after a 100 Continue if {@code sendsContinue}. Does not block. */
+    void requestInput(boolean sendsContinue) {
+        loop.execute(() -> {
+            if (sendsContinue) {
+                var _ = channel.writeAndFlush(
+                        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            }
+            RequestBody current = body;
+            channel.config().setAutoRead(current == null || !current.isFull());
+        });
+    }
+
+    /** Blocks until the socket has accepted {@code chunk}, which follows {@code head} unless that is null. */
+    void sendChunk(@Nullable HttpResponse head, HttpContent chunk) throws IOException {
+        ChannelPromise write = channel.newPromise();
+        loop.execute(() -> {
+            if (head != null) {
+                var _ = channel.write(head);
+            }
+            var _ = writePart(chunk, write);
+        });
+        if (!write.awaitUninterruptibly().isSuccess()) {
+            throw new IOException("The client's connection failed", write.cause());
+        }
+    }
+
+    private ChannelFuture writePart(HttpContent part, ChannelPromise write) {
+        int sizeBytes = part.content().readableBytes();
+        isWriting = true;
+        return channel.writeAndFlush(part, write).addListener(_ -> {
+            isWriting = false;
+            transferredBytes.addAndGet(sizeBytes);
+            responseBytes.addAndGet(sizeBytes);
+        });
+    }
+
+    /** Closes the connection unless it has left {@code expected}. Does not block. */
+    void closeInState(State expected) {
+        loop.execute(() -> {
+            if (getState() == expected) {
+                abortConnection();
+            }
+        });
     }
 
     /** A request may already be on its way, so its refusal precedes the close. Does not block. */
-    void closeIfAwaitingRequest() {
-        if (framer.cancelNextRequest()) {
-            Thread.startVirtualThread(framer::sendStopRefusal);
-            CompletableFuture.delayedExecutor(REFUSAL_LINGER.toMillis(), TimeUnit.MILLISECONDS)
-                    .execute(thread::interrupt);
+    void closeIfIdle() {
+        loop.execute(() -> {
+            if (body == null && !isLastRequest) {
+                isLastRequest = true;
+                decoder.discardInput();
+                ResponseStream response = new ResponseStream(this);
+                RequestDispatcher.writeStopRefusal(response);
+                var _ = channel.writeAndFlush(response.takeLastPart());
+                var _ = loop.schedule(this::abortConnection, REFUSAL_LINGER_MS, TimeUnit.MILLISECONDS);
+            }
+        });
+    }
+
+    /** Bypasses the TLS handler, which would first wait for the pending writes. */
+    void abortConnection() {
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        if (first != null) {
+            var _ = first.close();
         }
-    }
-
-    /** Only the connection's thread may call it. */
-    int runTransfer(Transfer transfer) throws IOException {
-        enterState(State.TRANSFERRING);
-        int byteCount = transfer.transferBytes();
-        long previousBytes = transferredBytes;
-        transferredBytes = previousBytes + Math.max(0, byteCount);
-        enterState(State.PROCESSING);
-        // The socket of a fast client never blocks.
-        CarrierThreads.yieldAfterBytes(previousBytes, transferredBytes);
-        return byteCount;
-    }
-
-    InputStream monitorInput(InputStream input) {
-        return new InputStream() {
-            @Override
-            public int read() throws IOException {
-                byte[] bytes = readNBytes(1);
-                return bytes.length == 0 ? -1 : Byte.toUnsignedInt(bytes[0]);
-            }
-
-            @Override
-            public int read(byte[] bytes, int offset, int length) throws IOException {
-                return runTransfer(() -> input.read(bytes, offset, length));
-            }
-
-            @Override
-            public void close() throws IOException {
-                input.close();
-            }
-        };
-    }
-
-    OutputStream monitorOutput(OutputStream output) {
-        return new OutputStream() {
-            @Override
-            public void write(int value) throws IOException {
-                write(new byte[] {(byte) value}, 0, 1);
-            }
-
-            @Override
-            public void write(byte[] bytes, int offset, int length) throws IOException {
-                for (int writtenBytes = 0; writtenBytes < length; ) {
-                    int start = offset + writtenBytes;
-                    int byteCount = Math.min(MAX_WRITE_BYTES, length - writtenBytes);
-                    writtenBytes += runTransfer(() -> {
-                        output.write(bytes, start, byteCount);
-                        responseBytes.addAndGet(byteCount);
-                        return byteCount;
-                    });
-                }
-            }
-
-            @Override
-            public void flush() throws IOException {
-                runTransfer(() -> {
-                    output.flush();
-                    return 0;
-                });
-            }
-
-            @Override
-            public void close() throws IOException {
-                runTransfer(() -> {
-                    output.close();
-                    return 0;
-                });
-            }
-        };
     }
 }

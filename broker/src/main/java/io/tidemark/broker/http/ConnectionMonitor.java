@@ -1,27 +1,20 @@
 package io.tidemark.broker.http;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.helidon.common.buffers.BufferData;
-import io.helidon.common.concurrency.limits.Limit;
-import io.helidon.webserver.ConnectionContext;
-import io.helidon.webserver.http1.Http1ConnectionSelector;
-import io.helidon.webserver.spi.ServerConnection;
-import io.helidon.webserver.spi.ServerConnectionSelector;
 import io.tidemark.api.Limits;
 import io.tidemark.broker.http.ClientConnection.State;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
 /**
- * Disconnects stalled clients, because Helidon's socket reads and writes have no timeout. A slow client is disconnected
+ * Tracks the open connections, and disconnects stalled clients. A slow client is disconnected
  * only while others need its memory or its connection. Time is counted in checks, so a pause of the broker is not charged
  * to its clients. See journal/stalled-clients.md.
  */
-final class ConnectionMonitor implements ServerConnectionSelector {
+final class ConnectionMonitor {
     static final long CHECK_INTERVAL_MS = 100;
 
     /** Linux doubles this, and wakes a blocked write once a third is free. Its default of up to 4 MiB hides seconds of progress. */
@@ -41,13 +34,9 @@ final class ConnectionMonitor implements ServerConnectionSelector {
     private static final long STOP_TIMEOUT_MS = Limits.MAX_TIMEOUT_MS + 5_000;
     private static final long STOP_POLL_INTERVAL_MS = 10;
 
-    private final ServerConnectionSelector http1 = Http1ConnectionSelector.builder()
-            .config(RequestFramer.HTTP_CONFIGURATION)
-            .build();
-    private final Set<Progress> connections = ConcurrentHashMap.newKeySet();
+    private final Map<ClientConnection, Progress> connections = new ConcurrentHashMap<>();
     private final int maxConnectionCount;
     private final BooleanSupplier contentionPoll;
-    private final AtomicBoolean isStopPending = new AtomicBoolean();
 
     /** @param contentionPoll tells whether a request has lacked memory since its last call */
     ConnectionMonitor(int maxConnectionCount, BooleanSupplier contentionPoll) {
@@ -58,10 +47,10 @@ final class ConnectionMonitor implements ServerConnectionSelector {
     /** One thread calls this every {@link #CHECK_INTERVAL_MS}. */
     void checkConnections() {
         boolean isContended = contentionPoll.getAsBoolean();
-        connections.forEach(progress -> progress.checkProgress(isContended));
+        connections.values().forEach(progress -> progress.checkProgress(isContended));
         int excessCount = connections.size() - (maxConnectionCount - maxConnectionCount / SPARE_CONNECTION_DIVISOR);
         if (excessCount > 0) {
-            connections.stream()
+            connections.values().stream()
                     .filter(progress -> progress.silenceMs > 0)
                     .sorted(Comparator.comparingLong(progress -> -progress.silenceMs))
                     .limit(excessCount)
@@ -69,18 +58,23 @@ final class ConnectionMonitor implements ServerConnectionSelector {
         }
     }
 
-    /** Makes the listener's next stop wait for the requests in flight. It also stops by itself, after a failed accept. */
-    void prepareStop() {
-        isStopPending.set(true);
+    void addConnection(ClientConnection connection) {
+        connections.put(connection, new Progress(connection));
     }
 
-    private void finishConnections() {
+    void removeConnection(ClientConnection connection) {
+        connections.remove(connection);
+    }
+
+    /** Waits for the requests in flight, and closes all connections. The port must be closed. */
+    void finishConnections() {
         for (long waitedMs = 0;
                 waitedMs < STOP_TIMEOUT_MS && !connections.isEmpty();
                 waitedMs += STOP_POLL_INTERVAL_MS) {
-            connections.forEach(progress -> progress.connection.closeIfAwaitingRequest());
+            connections.keySet().forEach(ClientConnection::closeIfIdle);
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(STOP_POLL_INTERVAL_MS));
         }
+        connections.keySet().forEach(ClientConnection::abortConnection);
     }
 
     private static final class Progress {
@@ -110,58 +104,5 @@ final class ConnectionMonitor implements ServerConnectionSelector {
                 connection.closeInState(state);
             }
         }
-    }
-
-    @Override
-    public ServerConnection connection(ConnectionContext context) {
-        RequestFramer framer = new RequestFramer(context);
-        ServerConnection delegate = http1.connection(framer.createContext());
-        // Added before Helidon knows the connection, because a stop closes one that is not here without a response.
-        Progress progress = new Progress(new ClientConnection(framer));
-        connections.add(progress);
-        return new ServerConnection() {
-            @Override
-            public void handle(Limit limit) throws InterruptedException {
-                try {
-                    ScopedValue.where(ClientConnection.CURRENT, progress.connection)
-                            .call(() -> {
-                                delegate.handle(limit);
-                                return true;
-                            });
-                } finally {
-                    connections.remove(progress);
-                }
-            }
-
-            // Turns off Helidon's idle timeout, which also ends a transfer that is making progress.
-            @Override
-            public Duration idleTime() {
-                return Duration.ZERO;
-            }
-
-            @Override
-            public void close(boolean interrupt) {
-                // This is Helidon's only callback after it has closed the port.
-                if (isStopPending.getAndSet(false)) {
-                    finishConnections();
-                }
-                delegate.close(interrupt);
-            }
-        };
-    }
-
-    @Override
-    public int bytesToIdentifyConnection() {
-        return http1.bytesToIdentifyConnection();
-    }
-
-    @Override
-    public Support supports(BufferData data) {
-        return http1.supports(data);
-    }
-
-    @Override
-    public Set<String> supportedApplicationProtocols() {
-        return http1.supportedApplicationProtocols();
     }
 }

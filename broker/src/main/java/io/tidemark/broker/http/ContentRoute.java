@@ -2,7 +2,6 @@ package io.tidemark.broker.http;
 
 import com.google.common.base.Suppliers;
 import com.google.common.io.Resources;
-import io.helidon.http.Method;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URL;

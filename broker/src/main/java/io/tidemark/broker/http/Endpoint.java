@@ -1,7 +1,5 @@
 package io.tidemark.broker.http;
 
-import io.helidon.http.Method;
-
 /** A method and path that the broker serves. */
 public sealed interface Endpoint permits JsonRoute, BatchRoute, ContentRoute {
     Method method();

@@ -2,7 +2,6 @@ package io.tidemark.broker.http;
 
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
-import io.helidon.common.uri.UriQuery;
 import io.tidemark.api.CollectionNames;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -11,6 +10,7 @@ import io.tidemark.query.Deadline;
 import io.tidemark.security.ApiKey;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -22,7 +22,7 @@ import java.util.regex.Pattern;
  * @param key the caller, which has passed the operation's {@link AccessPolicy}
  */
 public record Exchange(
-        UriQuery query,
+        Map<String, List<String>> queryParameters,
         Supplier<byte[]> bodySource,
         String pathParameter,
         ApiKey key,
@@ -68,10 +68,10 @@ public record Exchange(
     }
 
     public OptionalLong getIntegerParameter(String name, long minimum, long maximum) {
-        if (!query.contains(name)) {
+        List<String> values = queryParameters.get(name);
+        if (values == null) {
             return OptionalLong.empty();
         }
-        List<String> values = query.all(name);
         Long value = values.size() == 1 ? Longs.tryParse(values.getFirst()) : null;
         if (value == null || value < minimum || value > maximum) {
             throw new TidemarkException(
@@ -83,10 +83,10 @@ public record Exchange(
     }
 
     public OptionalLong getHexadecimalParameter(String name) {
-        if (!query.contains(name)) {
+        List<String> values = queryParameters.get(name);
+        if (values == null) {
             return OptionalLong.empty();
         }
-        List<String> values = query.all(name);
         if (values.size() != 1 || !values.getFirst().matches("\\p{XDigit}{16}")) {
             throw new TidemarkException(
                     ErrorCode.INVALID_REQUEST,

@@ -1,41 +1,41 @@
 package io.tidemark.broker.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.helidon.common.tls.Tls;
-import io.helidon.http.DirectHandler;
-import io.helidon.http.DirectHandler.EventType;
-import io.helidon.http.DirectHandler.TransportResponse;
-import io.helidon.http.ServerResponseHeaders;
-import io.helidon.http.Status;
-import io.helidon.webserver.WebServer;
-import io.helidon.webserver.WebServerConfig;
-import io.helidon.webserver.http.DirectHandlers;
-import io.tidemark.api.ErrorCode;
-import io.tidemark.api.TidemarkException;
+import io.grpc.netty.shaded.io.netty.bootstrap.ServerBootstrap;
+import io.grpc.netty.shaded.io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelConfig;
+import io.grpc.netty.shaded.io.netty.channel.ChannelFuture;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.channel.ChannelInitializer;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.RecvByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.broker.admission.MemoryBudget;
-import io.tidemark.broker.json.Responses;
 import io.tidemark.node.ListenAddress;
+import io.tidemark.node.NetworkLoop;
 import io.tidemark.platform.AcceptQueue;
 import io.tidemark.security.NodeCredentials;
 import io.tidemark.security.TlsIdentity;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import java.util.logging.Level;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The Helidon listener. */
+/** The HTTP port. One thread accepts and monitors the connections, and the {@link NetworkLoop}s serve them. */
 public final class HttpServer implements AutoCloseable {
     static final int MAX_CONNECTION_COUNT = 16_384;
     /** A connection holds up to about a third of this before its API key is checked: TLS buffers and one request head. */
@@ -44,35 +44,64 @@ public final class HttpServer implements AutoCloseable {
     private static final int ACCEPT_BACKLOG = 4_096;
     private static final int HEAP_DIVISOR = 3;
     private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(5);
-    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
-    /** Referenced so that its level is not lost to garbage collection. */
-    private static final java.util.logging.Logger HELIDON_LOGGER = java.util.logging.Logger.getLogger("io.helidon");
+
+    /** Most requests fit into one read. The largest size bounds what a connection buffers without a reservation. */
+    private static final RecvByteBufAllocator READ_BUFFERS =
+            new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, 32 << 10).maxMessagesPerRead(16);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
 
     private final RequestDispatcher dispatcher;
     private final ConnectionMonitor monitor;
-    private final Supplier<WebServerConfig.Builder> configuration;
+    private final @Nullable SslContext tls;
+    private final int maxConnectionCount;
+    private final EventLoopGroup acceptor = new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("http-acceptor", true), NetworkLoop.createIoFactory());
+    private final Channel listener;
     private final InetSocketAddress address;
-    private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("http-monitor").daemon().factory());
-    private volatile WebServer server;
 
-    @SuppressWarnings("FutureReturnValueIgnored") // close() ends the tasks.
-    private HttpServer(
-            RequestDispatcher dispatcher,
-            Supplier<WebServerConfig.Builder> configuration,
+    HttpServer(
             InetSocketAddress requestedAddress,
-            ConnectionMonitor monitor)
+            @Nullable SslContext tls,
+            RequestDispatcher dispatcher,
+            int maxConnectionCount,
+            BooleanSupplier contentionPoll)
             throws IOException {
         this.dispatcher = dispatcher;
-        this.monitor = monitor;
-        this.configuration = configuration;
-        server = startListener(requestedAddress);
-        address = new InetSocketAddress(requestedAddress.getAddress(), server.port());
+        this.tls = tls;
+        this.maxConnectionCount = maxConnectionCount;
+        monitor = new ConnectionMonitor(maxConnectionCount, contentionPoll);
+        ChannelFuture binding = new ServerBootstrap()
+                .group(acceptor, NetworkLoop.getGroup())
+                .channel(NetworkLoop.getServerChannelType())
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .handler(new ConnectionLimiter())
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.SO_SNDBUF, ConnectionMonitor.SEND_BUFFER_BYTES)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, READ_BUFFERS)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        openConnection(channel);
+                    }
+                })
+                .bind(requestedAddress)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            stopAcceptor();
+            throw new IOException(
+                    "Cannot listen on " + requestedAddress.getHostString() + ":" + requestedAddress.getPort()
+                            + "; choose a free port",
+                    binding.cause());
+        }
+        listener = binding.channel();
+        address = new InetSocketAddress(
+                requestedAddress.getAddress(), ((InetSocketAddress) listener.localAddress()).getPort());
         long intervalMs = ConnectionMonitor.CHECK_INTERVAL_MS;
-        scheduler.scheduleWithFixedDelay(monitor::checkConnections, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
-        scheduler.scheduleWithFixedDelay(this::reopenClosedPort, 0, 1, TimeUnit.SECONDS);
+        var _ = acceptor.scheduleWithFixedDelay(
+                monitor::checkConnections, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
     }
 
     /** Serves HTTPS if there are {@code credentials}. */
@@ -84,11 +113,11 @@ public final class HttpServer implements AutoCloseable {
             Authenticator authenticator,
             BrokerMetrics metrics)
             throws IOException {
-        HELIDON_LOGGER.setLevel(Level.WARNING);
+
         InetAddress address = ListenAddress.resolveHost(host, credentials != null);
         MemoryBudget memoryBudget = new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, MAX_MEMORY_WAIT);
         int maxConnectionCount = getMaxConnectionCount();
-        ConnectionMonitor monitor = new ConnectionMonitor(maxConnectionCount, memoryBudget::pollContention);
+
         RequestDispatcher dispatcher = new RequestDispatcher(
                 endpoints,
                 authenticator,
@@ -96,27 +125,12 @@ public final class HttpServer implements AutoCloseable {
                 memoryBudget,
                 maxConnectionCount,
                 metrics);
-        DirectHandlers.Builder protocolErrorHandlers = DirectHandlers.builder();
-        for (EventType type : EventType.values()) {
-            protocolErrorHandlers.addHandler(type, HttpServer::describeProtocolError);
-        }
-        Supplier<WebServerConfig.Builder> configuration = () -> WebServer.builder()
-                .protocolsDiscoverServices(false)
-                .addConnectionSelector(monitor)
-                .update(builder -> {
-                    if (credentials != null) {
-                        builder.tls(createTls(credentials.getApiIdentity()));
-                    }
-                })
-                .backlog(ACCEPT_BACKLOG)
-                .maxTcpConnections(maxConnectionCount)
-                .connectionOptions(
-                        options -> options.tcpNoDelay(true).socketSendBufferSize(ConnectionMonitor.SEND_BUFFER_BYTES))
-                .directHandlers(protocolErrorHandlers.build())
-                .shutdownHook(false)
-                .shutdownGracePeriod(SHUTDOWN_TIMEOUT)
-                .routing(routing -> routing.any(dispatcher));
-        return new HttpServer(dispatcher, configuration, new InetSocketAddress(address, port), monitor);
+        return new HttpServer(
+                new InetSocketAddress(address, port),
+                credentials == null ? null : createTls(credentials.getApiIdentity()),
+                dispatcher,
+                maxConnectionCount,
+                memoryBudget::pollContention);
     }
 
     /** Clients get at most half of the file descriptors; connections to other nodes need the rest. */
@@ -127,47 +141,50 @@ public final class HttpServer implements AutoCloseable {
         return (int) Math.min(MAX_CONNECTION_COUNT, Math.min(descriptorCount / 2, heapLimit));
     }
 
-    private WebServer startListener(InetSocketAddress listenAddress) throws IOException {
-        String message = "Cannot listen on " + listenAddress.getHostString() + ":" + listenAddress.getPort()
-                + "; choose a free port";
-        WebServer listener = configuration
-                .get()
-                .address(listenAddress.getAddress())
-                .port(listenAddress.getPort())
+    private static SslContext createTls(TlsIdentity identity) throws IOException {
+        return SslContextBuilder.forServer(identity.privateKey(), identity.chain())
+                .protocols("TLSv1.3", "TLSv1.2")
                 .build();
-        try {
-            listener.start();
-        } catch (RuntimeException e) {
-            throw new IOException(message, e);
-        }
-        if (!listener.isRunning()) {
-            throw new IOException(message);
-        }
-        return listener;
     }
 
-    /** Helidon closes its port after one failed {@code accept}, without a callback, and still reports that it runs. */
-    private void reopenClosedPort() {
-        try {
-            new ServerSocket(address.getPort(), 1, address.getAddress()).close();
-        } catch (IOException _) {
-            // The listener has the port, or there is no free file descriptor yet.
-            return;
+    private void openConnection(Channel channel) {
+        if (tls != null) {
+            SslHandler handler = tls.newHandler(channel.alloc());
+            // The monitor treats a silent handshake as an idle connection.
+            handler.setHandshakeTimeoutMillis(0);
+            channel.pipeline().addLast(handler);
         }
-        try {
-            server = startListener(address);
-            LOGGER.warn("Reopened {} after a failed accept", address);
-        } catch (IOException | RuntimeException e) {
-            LOGGER.warn("Cannot reopen {} after a failed accept; retrying", address, e);
+        ClientConnection connection = ClientConnection.attachTo(channel, dispatcher);
+        monitor.addConnection(connection);
+        var _ = channel.closeFuture().addListener(_ -> monitor.removeConnection(connection));
+    }
+
+    /** Leaves connections above the limit in the kernel's accept queue. Confined to the acceptor. */
+    private final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
+        private int connectionCount;
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object connection) {
+            ChannelConfig config = context.channel().config();
+            config.setAutoRead(++connectionCount < maxConnectionCount);
+            context.fireChannelRead(connection);
+            var _ = ((Channel) connection).closeFuture().addListener(_ -> {
+                if (context.channel().isOpen()) {
+                    acceptor.execute(() -> config.setAutoRead(--connectionCount < maxConnectionCount));
+                }
+            });
+        }
+
+        /** Netty's own handler, which follows this one, pauses for a second. */
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            LOGGER.warn("Retrying in 1 s after a failed accept: {}", cause.getMessage());
+            context.fireExceptionCaught(cause);
         }
     }
 
-    private static Tls createTls(TlsIdentity identity) {
-        return Tls.builder()
-                .privateKey(identity.privateKey())
-                .privateKeyCertChain(identity.chain())
-                .enabledProtocols(List.of("TLSv1.3", "TLSv1.2"))
-                .build();
+    private void stopAcceptor() {
+        var _ = acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
 
     public int getPort() {
@@ -179,50 +196,25 @@ public final class HttpServer implements AutoCloseable {
         dispatcher.startDraining();
     }
 
+    /** Waits for the requests in flight. */
     @Override
-    public void close() {
+    public synchronized void close() {
+        if (!listener.isOpen()) {
+            return;
+        }
         dispatcher.startRefusing();
-        monitor.prepareStop();
-        scheduler.close();
+
         try {
             AcceptQueue.drainListener(address);
         } catch (IOException failure) {
             LOGGER.warn("Closing {} may reset connections that have just opened: {}", address, failure.toString());
         }
-        server.stop();
-    }
-
-    /** Answers a request that Helidon refuses before routing. */
-    @SuppressWarnings("UnusedVariable") // DirectHandler fixes the signature.
-    private static TransportResponse describeProtocolError(
-            DirectHandler.TransportRequest request,
-            EventType type,
-            Status status,
-            ServerResponseHeaders headers,
-            String message) {
-        TidemarkException failure = type == EventType.INTERNAL_ERROR
-                ? RequestDispatcher.createInternalFailure()
-                : new TidemarkException(ErrorCode.INVALID_REQUEST, describeRefusal(status));
-        ByteArrayOutputStream body = new ByteArrayOutputStream();
-        Responses.describeError(failure).writeObject(body);
-        return TransportResponse.builder()
-                .status(status)
-                .headers(headers)
-                .header(RequestDispatcher.JSON_CONTENT_TYPE)
-                .entity(body.toByteArray())
-                .build();
-    }
-
-    private static String describeRefusal(Status status) {
-        return switch (status.code()) {
-            case 414 ->
-                "The request line exceeds the limit of " + RequestFramer.MAX_REQUEST_LINE_BYTES
-                        + " bytes; shorten the URL";
-            case 431 ->
-                "The headers exceed the limit of " + RequestFramer.MAX_HEADER_COUNT + " lines or "
-                        + RequestFramer.MAX_HEADER_BYTES + " bytes; send fewer";
-            case 505 -> "HTTP/1.0 is not supported; use HTTP/1.1";
-            default -> "Malformed HTTP request: check the URL's percent escapes, the Host header and the line endings";
-        };
+        var _ = listener.close().awaitUninterruptibly();
+        // The monitor knows an accepted connection only once its loop has registered it.
+        NetworkLoop.getGroup().forEach(loop -> {
+            var _ = loop.submit(() -> {}).awaitUninterruptibly();
+        });
+        monitor.finishConnections();
+        stopAcceptor();
     }
 }

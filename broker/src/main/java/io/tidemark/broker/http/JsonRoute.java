@@ -1,6 +1,5 @@
 package io.tidemark.broker.http;
 
-import io.helidon.http.Method;
 import io.tidemark.broker.json.JsonBody;
 import java.util.List;
 import java.util.function.Function;

@@ -1,23 +1,15 @@
 package io.tidemark.broker.http;
 
 import com.google.common.io.CountingOutputStream;
-import io.helidon.common.buffers.DataReader;
-import io.helidon.http.Header;
-import io.helidon.http.HeaderNames;
-import io.helidon.http.HeaderValues;
-import io.helidon.http.Method;
-import io.helidon.http.RequestException;
-import io.helidon.http.Status;
-import io.helidon.webserver.CloseConnectionException;
-import io.helidon.webserver.http.Handler;
-import io.helidon.webserver.http.RoutingResponse;
-import io.helidon.webserver.http.ServerRequest;
-import io.helidon.webserver.http.ServerResponse;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpMethod;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpRequest;
+import io.grpc.netty.shaded.io.netty.util.AsciiString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.admission.SharedQuota;
+import io.tidemark.broker.http.RequestDecoder.FramingException;
 import io.tidemark.broker.http.RouteTable.TimedRoute;
 import io.tidemark.broker.json.BatchParser;
 import io.tidemark.broker.json.JsonBody;
@@ -36,13 +28,8 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.core.exc.JacksonIOException;
 
 /** Finds a request's endpoint, checks its API key, runs it, and turns every failure into a JSON error. */
-final class RequestDispatcher implements Handler {
-    static final Header JSON_CONTENT_TYPE = HeaderValues.createCached(HeaderNames.CONTENT_TYPE, "application/json");
-    private static final Header RETRY_AFTER = HeaderValues.createCached(HeaderNames.RETRY_AFTER, 1);
-    private static final Header BEARER_CHALLENGE = HeaderValues.createCached(HeaderNames.WWW_AUTHENTICATE, "Bearer");
-    /** Unlike {@code Connection: close}, it tells a client not to open another connection. */
-    private static final Header STOPPING = HeaderValues.createCached("Tidemark-Stopping", "true");
-
+final class RequestDispatcher {
+    private static final AsciiString JSON_TYPE = AsciiString.cached("application/json");
     private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
 
     static final String UNROUTED_OPERATION = "none";
@@ -105,40 +92,33 @@ final class RequestDispatcher implements Handler {
         isDraining = true;
     }
 
-    @Override
-    public void handle(ServerRequest request, ServerResponse response) {
-        ClientConnection connection = ClientConnection.CURRENT.get();
-        connection.enterState(ClientConnection.State.PROCESSING);
-        try {
-            dispatchRequest(request, response, connection.getFramer());
-        } finally {
-            connection.enterState(ClientConnection.State.IDLE);
-        }
+    boolean isDraining() {
+        return isDraining;
     }
 
-    private void dispatchRequest(ServerRequest request, ServerResponse response, RequestFramer framer) {
-        long arrivalNanos = System.nanoTime();
+    /** Writes the response to {@code response}. Throws if the connection must close without a complete one. */
+    void dispatchRequest(HttpRequest request, RequestBody requestBody, ResponseStream response, long arrivalNanos)
+            throws IOException {
         String operation = UNROUTED_OPERATION;
-        // A slow request may be the only one on which its client can learn of the stop.
-        response.beforeSend(() -> {
-            if (isDraining) {
-                response.header(HeaderValues.CONNECTION_CLOSE).header(STOPPING);
-                framer.closeAfterResponse();
-            }
-        });
+        if (request.method().equals(HttpMethod.HEAD)) {
+            response.omitBody();
+        }
         try {
-            framer.getBody().checkFraming();
+            if (request.decoderResult().cause() instanceof FramingException failure) {
+                throw failure;
+            }
             guard.checkHeaders(request.headers());
-            Method method = request.prologue().method();
-            String path = request.prologue().uriPath().rawPath();
+            RequestTarget target = RequestTarget.parseTarget(request.uri());
+            String path = target.rawPath();
             if (isDraining && path.equals("/readyz")) {
                 throw createStopFailure();
             }
             RouteTable.Match match = routeTable.matchPath(path);
             Map<Method, TimedRoute> routes = match.routes();
-            TimedRoute timedRoute = routes.get(method.equals(Method.HEAD) ? Method.GET : method);
+            Method method = Method.findByName(request.method().name());
+            TimedRoute timedRoute = method == null ? null : routes.get(method);
             if (timedRoute == null) {
-                refuseRoute(request, response, routes);
+                refuseRoute(request.method(), path, requestBody, response, routes);
                 return;
             }
             operation = timedRoute.endpoint().operation();
@@ -148,42 +128,47 @@ final class RequestDispatcher implements Handler {
             byte[] prefix = {};
             if (timedRoute.endpoint() instanceof BatchRoute) {
                 // Until a batch is parsed, only the collection of its first request is known.
-                prefix = readBatchPrefix(framer.getBody(), path);
+                prefix = readBatchPrefix(requestBody, path);
                 shareName = MemoryBudget.getUploadShareName(batchRunner.findFirstCollection(prefix, key));
             }
             acquirePermit(requestPermits, shareName, memoryBudget);
             try (Reservation memory = memoryBudget.openReservation()) {
                 memory.setCollectionName(shareName);
-                BodyReader body = new BodyReader(framer.getBody(), prefix, memory);
+                BodyReader body = new BodyReader(requestBody, prefix, memory);
                 switch (timedRoute.endpoint()) {
                     case BatchRoute _ -> {
                         List<BatchParser.Item> items = BatchParser.parseBatch(readBody(body));
                         batchRunner.runBatch(items, memory, key, arrivalNanos, response);
                     }
                     case JsonRoute route -> {
-                        checkParameters(request, route);
+                        checkParameters(target, route);
                         Exchange exchange = new Exchange(
-                                request.query(), () -> readBody(body), match.parameter(), key, arrivalNanos, memory);
-                        sendJson(request, response, runHandler(route, exchange));
+                                target.parameters(),
+                                () -> readBody(body),
+                                match.parameter(),
+                                key,
+                                arrivalNanos,
+                                memory);
+                        writeJson(response, runHandler(route, exchange));
                     }
-                    case ContentRoute route -> sendContent(request, response, route, memory);
+                    case ContentRoute route -> writeContent(response, route, memory);
                 }
             } finally {
                 requestPermits.releaseAmount(shareName, 1);
             }
             timedRoute.timer().record(System.nanoTime() - arrivalNanos, TimeUnit.NANOSECONDS);
         } catch (TidemarkException e) {
-            sendError(request, response, operation, Status.create(e.getCode().getHttpStatus()), e);
-        } catch (RequestException | CloseConnectionException e) {
-            throw e;
-        } catch (UncheckedIOException | JacksonIOException | DataReader.InsufficientDataAvailableException e) {
-            throw new CloseConnectionException("The client's connection failed", e);
+            response.resetResponse(e);
+            writeError(requestBody, response, operation, e.getCode().getHttpStatus(), e);
+        } catch (FramingException e) {
+            response.resetResponse(e);
+            writeError(requestBody, response, operation, e.status, e.refusal);
+        } catch (UncheckedIOException | JacksonIOException e) {
+            throw new IOException("The client's connection failed", e);
         } catch (RuntimeException e) {
             LOGGER.error("Operation {} failed", operation, e);
-            if (!((RoutingResponse) response).reset()) {
-                throw new CloseConnectionException("The response failed after it began", e);
-            }
-            sendError(request, response, operation, Status.INTERNAL_SERVER_ERROR_500, createInternalFailure());
+            response.resetResponse(e);
+            writeError(requestBody, response, operation, 500, createInternalFailure());
         }
     }
 
@@ -218,7 +203,7 @@ final class RequestDispatcher implements Handler {
         return content;
     }
 
-    private ApiKey authorizeRequest(ServerRequest request, AccessPolicy policy, String pathParameter) {
+    private ApiKey authorizeRequest(HttpRequest request, AccessPolicy policy, String pathParameter) {
         if (policy.scope() == AccessPolicy.Scope.PUBLIC) {
             return Authenticator.ANONYMOUS_KEY;
         }
@@ -228,72 +213,57 @@ final class RequestDispatcher implements Handler {
         return key;
     }
 
-    private void refuseRoute(ServerRequest request, ServerResponse response, Map<Method, TimedRoute> routes) {
-        String path = request.prologue().uriPath().rawPath();
-        String allowedMethods = routes.keySet().stream().map(Method::text).collect(Collectors.joining(", "));
-        Status status = Status.NOT_FOUND_404;
+    private void refuseRoute(
+            HttpMethod method, String path, RequestBody body, ResponseStream response, Map<Method, TimedRoute> routes) {
+        String allowedMethods = routes.keySet().stream().map(Method::name).collect(Collectors.joining(", "));
+        int status = 404;
         String message = "Unknown path " + path + "; the API is under /v1/collections/{name}, /v1/pins and /v1/status";
         if (!allowedMethods.isEmpty()) {
-            response.header(HeaderNames.ALLOW, allowedMethods);
-            status = Status.METHOD_NOT_ALLOWED_405;
-            message = path + " does not accept " + request.prologue().method().text() + "; use " + allowedMethods;
+            response.addHeader("Allow", allowedMethods);
+            status = 405;
+            message = path + " does not accept " + method + "; use " + allowedMethods;
         }
-        sendError(
-                request,
-                response,
-                UNROUTED_OPERATION,
-                status,
-                new TidemarkException(ErrorCode.INVALID_REQUEST, message));
+        writeError(
+                body, response, UNROUTED_OPERATION, status, new TidemarkException(ErrorCode.INVALID_REQUEST, message));
     }
 
-    private void sendError(
-            ServerRequest request, ServerResponse response, String operation, Status status, TidemarkException error) {
+    private void writeError(
+            RequestBody body, ResponseStream response, String operation, int status, TidemarkException error) {
         metrics.countError(operation, error.getCode());
         if (error.getCode() == ErrorCode.OVERLOADED) {
-            response.header(RETRY_AFTER);
+            response.addHeader("Retry-After", "1");
         } else if (error.getCode() == ErrorCode.UNAUTHORIZED) {
-            response.header(BEARER_CHALLENGE);
+            response.addHeader("WWW-Authenticate", "Bearer");
         }
-        if (!ClientConnection.CURRENT.get().getFramer().getBody().isDiscardable()) {
-            response.header(HeaderValues.CONNECTION_CLOSE);
+        if (!body.isDiscardable()) {
+            response.closeConnectionAfterwards();
         }
-        response.status(status);
-        sendJson(request, response, Responses.describeError(error));
+        response.setStatus(status);
+        writeJson(response, Responses.describeError(error));
     }
 
-    private static void sendContent(
-            ServerRequest request, ServerResponse response, ContentRoute route, Reservation memory) {
+    static void writeStopRefusal(ResponseStream response) {
+        TidemarkException refusal = createStopFailure();
+        response.setStatus(refusal.getCode().getHttpStatus());
+        writeJson(response, Responses.describeError(refusal));
+    }
+
+    private static void writeContent(ResponseStream response, ContentRoute route, Reservation memory)
+            throws IOException {
         byte[] content = route.content().get();
-        // Helidon copies the content into its own buffer.
-        memory.reserveAllocatedBytes(2L * content.length);
-        BrowserGuard.CONTENT_HEADERS.forEach(response::header);
-        response.header(HeaderNames.CONTENT_TYPE, route.contentType());
-        if (request.prologue().method().equals(Method.HEAD)) {
-            response.send();
-        } else {
-            ResponseStream.sendBytes(response, content);
-        }
+        memory.reserveAllocatedBytes(content.length);
+        BrowserGuard.CONTENT_HEADERS.forEach(response::addHeader);
+        response.setContentType(route.contentType());
+        response.write(content);
     }
 
-    private static void sendJson(ServerRequest request, ServerResponse response, JsonBody body) {
-        if (request.prologue().method().equals(Method.HEAD)) {
-            response.send();
-            return;
-        }
-        ResponseStream output = new ResponseStream(response.header(JSON_CONTENT_TYPE));
-        body.writeObject(output);
-        try {
-            output.finishResponse();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    private static void writeJson(ResponseStream response, JsonBody body) {
+        response.setContentType(JSON_TYPE);
+        body.writeObject(response);
     }
 
-    private static void checkParameters(ServerRequest request, JsonRoute route) {
-        if (request.query().isEmpty()) {
-            return;
-        }
-        for (String name : request.query().names()) {
+    private static void checkParameters(RequestTarget target, JsonRoute route) {
+        for (String name : target.parameters().keySet()) {
             if (!route.parameterNames().contains(name)) {
                 String expected = route.parameterNames().isEmpty()
                         ? "this operation has none, so pass options in the JSON body"

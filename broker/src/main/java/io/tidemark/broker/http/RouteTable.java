@@ -1,6 +1,5 @@
 package io.tidemark.broker.http;
 
-import io.helidon.http.Method;
 import io.micrometer.core.instrument.Timer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,6 +1,6 @@
 /**
- * Request framing, routing, API keys, request guards, batches, error responses and metrics. Handlers are thread-safe and run on the
- * connection's virtual thread, or in a batch on one of their own. A request's result is complete in memory before its
+ * Request framing, routing, API keys, request guards, batches, error responses and metrics. Handlers are thread-safe and run on a
+ * virtual thread for each request. A request's result is complete in memory before its
  * first byte is sent, so a failure never yields a partial result.
  */
 @NullMarked

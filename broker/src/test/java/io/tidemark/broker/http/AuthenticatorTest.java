@@ -3,8 +3,7 @@ package io.tidemark.broker.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.helidon.http.HeaderNames;
-import io.helidon.http.WritableHeaders;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.tidemark.security.Access;
 import io.tidemark.security.ApiKeyFile;
 import io.tidemark.security.ClusterCredentials;
@@ -107,7 +106,7 @@ class AuthenticatorTest {
 
     private String getKeyName(String authorization) {
         return authenticator
-                .authenticateRequest(WritableHeaders.create().set(HeaderNames.AUTHORIZATION, authorization))
+                .authenticateRequest(new DefaultHttpHeaders().set("Authorization", authorization))
                 .name();
     }
 }

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
-import io.helidon.http.Method;
-import io.helidon.webserver.WebServer;
 import io.tidemark.broker.admission.AdmissionController;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.broker.admission.SharedResultQuota;
@@ -20,6 +18,7 @@ import io.tidemark.testsupport.FakeController;
 import io.tidemark.testsupport.Polling;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +36,7 @@ class BatchUploadTest {
     private final MemoryBudget budget =
             new MemoryBudget(8L * BodyReader.BODY_MEMORY_FACTOR * BODY_BYTES, Duration.ZERO);
     private final Closer closer = Closer.create();
-    private WebServer server;
+    private HttpServer server;
 
     @BeforeEach
     void startServer() throws IOException {
@@ -69,15 +68,9 @@ class BatchUploadTest {
                 _ -> json -> json.writeNumberProperty("snapshot_ts", 1));
         RequestDispatcher dispatcher = new RequestDispatcher(
                 List.of(search), new Authenticator((Path) null), new BrowserGuard(true), budget, 100, metrics);
-        server = WebServer.builder()
-                .address(InetAddress.getLoopbackAddress())
-                .protocolsDiscoverServices(false)
-                .addConnectionSelector(new ConnectionMonitor(100, () -> false))
-                .shutdownHook(false)
-                .routing(routing -> routing.any(dispatcher))
-                .build()
-                .start();
-        closer.register(server::stop);
+        server = new HttpServer(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, dispatcher, 100, () -> false);
+        closer.register(server::close);
     }
 
     @AfterEach
@@ -106,7 +99,7 @@ class BatchUploadTest {
                 .map(name -> "{\"path\": \"/v1/collections/" + name + "/search\"}\n{}")
                 .collect(Collectors.joining("\n"));
         String head = "POST /v1/batch HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + BODY_BYTES + "\r\n\r\n";
-        Socket socket = closer.register(new Socket(InetAddress.getLoopbackAddress(), server.port()));
+        Socket socket = closer.register(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
         socket.setSoTimeout(60_000);
         socket.getOutputStream().write((head + searches + " ".repeat(sentBytes - searches.length())).getBytes(UTF_8));
         return socket;

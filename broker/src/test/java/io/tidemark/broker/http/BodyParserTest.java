@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.helidon.common.uri.UriQuery;
 import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
@@ -15,6 +14,7 @@ import io.tidemark.testsupport.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -112,7 +112,7 @@ class BodyParserTest {
 
     private static Exchange createExchange(MemoryBudget budget, String body) {
         return new Exchange(
-                UriQuery.empty(),
+                Map.of(),
                 () -> body.getBytes(UTF_8),
                 "tickets",
                 Authenticator.ANONYMOUS_KEY,

@@ -3,10 +3,9 @@ package io.tidemark.broker.http;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.helidon.common.uri.UriQuery;
-import io.helidon.http.Method;
 import io.tidemark.broker.admission.MemoryBudget;
 import java.time.Duration;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +31,7 @@ class RequestDispatcherTest {
                 .forEach(_ -> RequestDispatcher.runHandler(
                         route,
                         new Exchange(
-                                UriQuery.empty(),
+                                Map.of(),
                                 () -> new byte[0],
                                 "",
                                 Authenticator.ANONYMOUS_KEY,

@@ -1,12 +1,12 @@
 package io.tidemark.broker.api.admin;
 
-import io.helidon.http.Method;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.broker.catalog.Futures;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
+import io.tidemark.broker.http.Method;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.status.StatusResponse;
 import io.tidemark.query.route.ReaderPool;

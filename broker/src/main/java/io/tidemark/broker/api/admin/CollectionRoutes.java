@@ -1,6 +1,5 @@
 package io.tidemark.broker.api.admin;
 
-import io.helidon.http.Method;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
@@ -9,6 +8,7 @@ import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
+import io.tidemark.broker.http.Method;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.JsonInput;
 import io.tidemark.broker.json.Responses;
@@ -40,7 +40,8 @@ public record CollectionRoutes(ClusterView view, CollectionService collections, 
     }
 
     private JsonBody listCollections(Exchange exchange) {
-        String afterName = exchange.query().first("after").orElse("");
+        String afterName =
+                exchange.queryParameters().getOrDefault("after", List.of("")).getFirst();
         long limit =
                 exchange.getIntegerParameter("limit", 1, MAX_COLLECTION_LIMIT).orElse(DEFAULT_COLLECTION_LIMIT);
         return Responses.describeCollections(collections.listCollections(

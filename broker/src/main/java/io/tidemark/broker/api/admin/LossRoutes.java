@@ -1,6 +1,5 @@
 package io.tidemark.broker.api.admin;
 
-import io.helidon.http.Method;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.DamagedSegment;
@@ -8,6 +7,7 @@ import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.broker.catalog.Futures;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
+import io.tidemark.broker.http.Method;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.status.DamageWriter;
 import java.util.List;

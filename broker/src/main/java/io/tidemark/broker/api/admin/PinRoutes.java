@@ -1,6 +1,5 @@
 package io.tidemark.broker.api.admin;
 
-import io.helidon.http.Method;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.api.admin.AdminParser.PinRequest;
@@ -8,6 +7,7 @@ import io.tidemark.broker.catalog.PinService;
 import io.tidemark.broker.http.Authenticator;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
+import io.tidemark.broker.http.Method;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.Responses;
 import io.tidemark.security.Access;

@@ -1,6 +1,5 @@
 package io.tidemark.broker.api.admin;
 
-import io.helidon.http.Method;
 import io.tidemark.api.CollectionNames;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -10,6 +9,7 @@ import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
+import io.tidemark.broker.http.Method;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.Responses;
 import io.tidemark.broker.search.ReadOpener;

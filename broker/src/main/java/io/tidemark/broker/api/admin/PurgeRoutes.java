@@ -1,7 +1,6 @@
 package io.tidemark.broker.api.admin;
 
 import com.google.common.primitives.Longs;
-import io.helidon.http.Method;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ControllerClient;
@@ -11,6 +10,7 @@ import io.tidemark.api.proto.ErasureStatus;
 import io.tidemark.broker.catalog.Futures;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
+import io.tidemark.broker.http.Method;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.Responses;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.tidemark.broker.api.search;
 
-import io.helidon.http.Method;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
+import io.tidemark.broker.http.Method;
 import io.tidemark.broker.http.ParsedRequestSizes;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.Responses;

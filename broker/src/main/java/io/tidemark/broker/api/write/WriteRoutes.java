@@ -1,6 +1,5 @@
 package io.tidemark.broker.api.write;
 
-import io.helidon.http.Method;
 import io.tidemark.api.Limits;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.HistoryPosition;
@@ -9,6 +8,7 @@ import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.http.BodyParser;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
+import io.tidemark.broker.http.Method;
 import io.tidemark.broker.http.ParsedRequestSizes;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.JsonInput;

@@ -120,9 +120,12 @@ public final class DocumentWriter {
     private static void writeAttributes(JsonGenerator json, ByteString attributes) {
         json.writeObjectPropertyStart("attributes");
         try {
-            CodedInputStream entries = openMessage(attributes);
-            while (entries.readTag() != 0) {
-                writeAttribute(json, openMessage(entries.readBytes()));
+            byte[] bytes = attributes.toByteArray();
+            CodedInputStream input = CodedInputStream.newInstance(bytes);
+            while (input.readTag() != 0) {
+                int outerLimit = input.pushLimit(input.readRawVarint32());
+                writeAttribute(json, input, bytes);
+                input.popLimit(outerLimit);
             }
         } catch (IOException e) {
             throw new IllegalStateException("A stored document has malformed attributes", e);
@@ -130,36 +133,40 @@ public final class DocumentWriter {
         json.writeEndObject();
     }
 
-    private static void writeAttribute(JsonGenerator json, CodedInputStream attribute) throws IOException {
-        String name = "";
-        ByteString serializedValue = ByteString.EMPTY;
-        for (int tag = attribute.readTag(); tag != 0; tag = attribute.readTag()) {
-            switch (WireFormat.getTagFieldNumber(tag)) {
-                case Attribute.NAME_FIELD_NUMBER -> name = attribute.readString();
-                case Attribute.VALUE_FIELD_NUMBER -> serializedValue = attribute.readBytes();
-                default -> throw new InvalidProtocolBufferException("An attribute has the unknown tag " + tag);
-            }
-        }
-        json.writeName(name);
-        CodedInputStream value = openMessage(serializedValue);
-        switch (WireFormat.getTagFieldNumber(value.readTag())) {
-            case Value.STRING_VALUE_FIELD_NUMBER -> writeUtf8(json, value.readBytes());
+    /** {@code input} reads {@code bytes}, and is limited to one attribute. Protobuf serializes the name before the value. */
+    private static void writeAttribute(JsonGenerator json, CodedInputStream input, byte[] bytes) throws IOException {
+        boolean hasName = WireFormat.getTagFieldNumber(input.readTag()) == Attribute.NAME_FIELD_NUMBER;
+        json.writeName(hasName ? input.readString() : "");
+        int valueTag = hasName ? input.readTag() : input.getLastTag();
+        int valueLength = valueTag == 0 ? 0 : input.readRawVarint32();
+        int valueStart = input.getTotalBytesRead();
+        switch (WireFormat.getTagFieldNumber(input.readTag())) {
+            case Value.STRING_VALUE_FIELD_NUMBER -> copyString(json, input, bytes);
+            case Value.INTEGER_VALUE_FIELD_NUMBER -> json.writeNumber(input.readSInt64());
+            case Value.BOOLEAN_VALUE_FIELD_NUMBER -> json.writeBoolean(input.readBool());
             case Value.STRING_LIST_FIELD_NUMBER -> {
+                // The list ends where the attribute does.
+                var _ = input.readRawVarint32();
                 json.writeStartArray();
-                CodedInputStream elements = openMessage(value.readBytes());
-                while (elements.readTag() != 0) {
-                    writeUtf8(json, elements.readBytes());
+                while (input.readTag() != 0) {
+                    copyString(json, input, bytes);
                 }
                 json.writeEndArray();
             }
-            default -> writeValue(json, Value.parseFrom(serializedValue));
+            default -> {
+                writeValue(json, Value.parser().parseFrom(bytes, valueStart, valueLength));
+                input.skipRawBytes(valueStart + valueLength - input.getTotalBytesRead());
+            }
+        }
+        if (!input.isAtEnd()) {
+            throw new InvalidProtocolBufferException("An attribute has a field after its value");
         }
     }
 
-    private static CodedInputStream openMessage(ByteString message) {
-        CodedInputStream input = message.newCodedInput();
-        input.enableAliasing(true);
-        return input;
+    private static void copyString(JsonGenerator json, CodedInputStream input, byte[] bytes) throws IOException {
+        int length = input.readRawVarint32();
+        input.skipRawBytes(length);
+        json.writeUTF8String(bytes, input.getTotalBytesRead() - length, length);
     }
 
     public static Attributes parseAttributes(ByteString attributes) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class HybridRanking {
     final LaneRanking.Result keywordRanking;
     final List<String> unknownFields;
-    final List<RankedHit> fusedHits;
+    final FusedRanking fusedHits;
 
     private final SnapshotRead read;
     private final SearchRequest request;
@@ -56,7 +56,7 @@ final class HybridRanking {
             conditionalRanking = null;
             vectorHits = neighbours.hits();
         }
-        fusedHits = RankFusion.fuseRankings(keywordRanking.hits(), vectorHits, request.weights());
+        fusedHits = new FusedRanking(keywordRanking.hits(), vectorHits, request.weights());
     }
 
     /** Returns true if a lane of a weight above 0 matches a document that is not in the fused list. It may query the readers. */

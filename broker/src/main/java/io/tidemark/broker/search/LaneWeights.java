@@ -9,10 +9,6 @@ public record LaneWeights(double keyword, double vector) {
     /** The built-in embedding is a stand-in for a model, so it only reorders near ties. See journal/default-weights.md. */
     private static final LaneWeights BUILT_IN_EMBEDDING = new LaneWeights(1, 0.02);
 
-    boolean hasWeightedLane(RankedHit hit) {
-        return (hit.keyword() != null && keyword > 0) || (hit.vector() != null && vector > 0);
-    }
-
     /** The weights that a request names. A null lane keeps its default. */
     public record Overrides(
             @Nullable Double keyword, @Nullable Double vector) {

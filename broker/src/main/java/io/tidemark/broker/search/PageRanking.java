@@ -70,9 +70,9 @@ record PageRanking(
 
     private static PageRanking rankHybridPage(SnapshotRead read, SearchRequest request, Cursor position) {
         HybridRanking ranking = new HybridRanking(read, request, position.statistics());
-        List<RankedHit> fused = ranking.fusedHits;
+        FusedRanking fused = ranking.fusedHits;
         Statistics statistics = ranking.keywordRanking.statistics();
-        long digest = RankFusion.computeDigest(fused);
+        long digest = fused.computeDigest();
         if (position.offset() > 0 && digest != position.fusedDigest()) {
             throw new TidemarkException(
                     ErrorCode.UNAVAILABLE,

@@ -18,7 +18,7 @@ public final class SamplePage {
                 .mapToObj(index -> new LaneHit(
                         ByteString.copyFromUtf8(Integer.toString(index)), 1f / (index + 1), 1, SortKey.MISSING))
                 .toList();
-        List<RankedHit> fused = RankFusion.fuseRankings(laneHits, laneHits.reversed(), request.weights());
+        FusedRanking fused = new FusedRanking(laneHits, laneHits.reversed(), request.weights());
         long queryDigest = CursorCodec.computeQueryDigest("sample", request);
         Cursor cursor = new Cursor(
                 1,
@@ -27,7 +27,7 @@ public final class SamplePage {
                 1,
                 queryDigest,
                 1,
-                RankFusion.computeDigest(fused),
+                fused.computeDigest(),
                 Statistics.getDefaultInstance(),
                 SearchAfter.getDefaultInstance());
         List<RankedHit> hits = fused.subList(0, request.limit());

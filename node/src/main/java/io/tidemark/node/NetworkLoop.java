@@ -27,8 +27,8 @@ import java.util.concurrent.locks.LockSupport;
  * throughput, and a lightly loaded loop has none. See {@code journal/request-path.md}.
  */
 public final class NetworkLoop extends SingleThreadIoEventLoop {
-    private static final long INTERVAL_NANOS_PER_REQUEST = Long.getLong("pace", 10_000);
-    private static final long MAX_INTERVAL_NANOS = Long.getLong("maxpace", 2_000_000);
+    private static final long INTERVAL_NANOS_PER_REQUEST = 10_000;
+    private static final long MAX_INTERVAL_NANOS = 2_000_000;
 
     /** A shorter interval would be mostly timer slack. */
     private static final int MIN_PACED_REQUEST_COUNT = 16;

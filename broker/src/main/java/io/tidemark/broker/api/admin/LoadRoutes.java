@@ -2,7 +2,6 @@ package io.tidemark.broker.api.admin;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.helidon.http.Method;
 import io.tidemark.api.CollectionNames;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
@@ -19,6 +18,7 @@ import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.catalog.Futures;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
+import io.tidemark.broker.http.Method;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.JsonInput;
 import io.tidemark.query.Deadline;

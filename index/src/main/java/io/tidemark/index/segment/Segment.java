@@ -44,6 +44,14 @@ public final class Segment extends RowSource implements AutoCloseable {
         }
     }
 
+    /** As {@link #openSegment}, for a caller that reads all of it. Loading a file whole costs less than loading each block. */
+    static Segment preloadSegment(Path directory, SegmentInfo info, List<IndexComponent<?>> components)
+            throws IOException {
+        try (VerifiedFiles verifiedFiles = new VerifiedFiles()) {
+            return mapSegment(directory, info, components, verifiedFiles, 0, List.of());
+        }
+    }
+
     /**
      * As {@link #openSegment}, but does not read the files again that {@code verifiedFiles} has.
      *

@@ -25,6 +25,9 @@ final class SegmentRows implements RowTable {
     private final KeyTable keys;
     private final MemorySegment collectionFirstRows;
     private final MemorySegment idBytes;
+    /** Includes the following sections, so that a word can be read at any byte of an id. */
+    private final MemorySegment paddedIdBytes;
+
     private final PackedColumn idOffsets;
     private final PackedColumn idLengths;
     private final PackedColumn commitTimestamps;
@@ -42,6 +45,7 @@ final class SegmentRows implements RowTable {
         keys = new KeyTable(body);
         collectionFirstRows = RowsSection.COLLECTION_FIRST_ROWS.sliceBody(body);
         idBytes = RowsSection.ID_BYTES.sliceBody(body);
+        paddedIdBytes = body.asSlice(idBytes.address() - body.address());
         idOffsets = RowsSection.ROW_ID_OFFSETS.openColumn(body);
         idLengths = RowsSection.ROW_ID_LENGTHS.openColumn(body);
         commitTimestamps = RowsSection.COMMIT_TIMESTAMPS.openColumn(body);
@@ -128,11 +132,20 @@ final class SegmentRows implements RowTable {
     }
 
     @Override
+    public long getIdPrefix(int row) {
+        int length = idLengths.getInt(row);
+        long word = Long.reverseBytes(memoryReader.readLong(paddedIdBytes, idOffsets.getLong(row)));
+        return length < Long.BYTES ? word & ~(-1L >>> (Byte.SIZE * length)) : word;
+    }
+
+    @Override
     public int compareId(int row, ByteString id) {
-        byte[] rowId = copyId(row);
-        int length = rowId.length;
+        long start = idOffsets.getLong(row);
+        int length = idLengths.getInt(row);
+        long word = 0;
         for (int index = 0, commonLength = Math.min(length, id.size()); index < commonLength; index++) {
-            int order = Byte.compareUnsigned(rowId[index], id.byteAt(index));
+            word = index % Long.BYTES == 0 ? memoryReader.readLong(paddedIdBytes, start + index) : word >>> Byte.SIZE;
+            int order = Byte.compareUnsigned((byte) word, id.byteAt(index));
             if (order != 0) {
                 return order;
             }
@@ -242,7 +255,7 @@ final class SegmentRows implements RowTable {
 
     @Override
     public ValueReader getAttributeValues() {
-        return attributes;
+        return attributes.createReader();
     }
 
     @Override

@@ -132,7 +132,7 @@ public final class SegmentWriter {
 
     private void openInputs(MergePolicy.Merge merge, List<Segment> opened) throws IOException {
         for (SegmentInfo info : merge.inputs()) {
-            opened.add(Segment.openSegment(directory, info, components));
+            opened.add(Segment.preloadSegment(directory, info, components));
         }
     }
 

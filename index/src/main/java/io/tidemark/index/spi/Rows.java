@@ -29,6 +29,16 @@ public interface Rows extends RowVisibility {
     /** Compares the row's id with {@code id} as unsigned bytes, without allocating. */
     int compareId(int row, ByteString id);
 
+    /** Returns the id's first 8 bytes, big-endian and padded with zeros. Unequal prefixes, as unsigned numbers, order their ids. */
+    default long getIdPrefix(int row) {
+        ByteString id = getId(row);
+        long prefix = 0;
+        for (int index = 0; index < Long.BYTES; index++) {
+            prefix = (prefix << Byte.SIZE) | (index < id.size() ? Byte.toUnsignedLong(id.byteAt(index)) : 0);
+        }
+        return prefix;
+    }
+
     long getCommitTs(int row);
 
     /** Returns a serialized {@code Attributes} message. */

@@ -1,103 +1,67 @@
 package io.tidemark.index.stored;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.Objects;
-import java.util.SequencedMap;
-import org.apache.lucene.store.ByteArrayDataInput;
-import org.apache.lucene.util.BitUtil;
-import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.util.compress.LZ4;
-import org.jspecify.annotations.Nullable;
+import static io.tidemark.index.stored.Lz4Decoder.PADDING_BYTES;
 
-/** A preset dictionary, followed by the block that was last decompressed with it. Confined to one thread. */
+import java.util.Objects;
+import org.apache.lucene.util.BitUtil;
+
+/** The buffers for decompressing the blocks of a {@link ValueColumn}. Not thread-safe. */
 final class BlockDecompressor {
     /** The compressed and the uncompressed size, as {@code int}s. */
     private static final int BLOCK_HEADER_BYTES = 8;
 
     private static final int MAX_LZ4_EXPANSION = 255;
     private static final int REUSED_BLOCK_BYTES = 8 << 10;
-    private static final int MAX_CACHED_COUNT = 48;
 
-    /** LZ4 needs the dictionary in its output array, so each thread keeps the ones that it used last. */
-    private static final ThreadLocal<SequencedMap<Key, BlockDecompressor>> CACHES =
-            ThreadLocal.withInitial(() -> new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true));
+    private final byte[] inputBuffer = new byte[REUSED_BLOCK_BYTES + PADDING_BYTES];
+    private final byte[] outputBuffer = new byte[REUSED_BLOCK_BYTES + PADDING_BYTES];
+    private int bufferedBlock = -1;
 
-    private static final ThreadLocal<byte[]> INPUT_BUFFERS =
-            ThreadLocal.withInitial(() -> new byte[REUSED_BLOCK_BYTES]);
-
-    private final int dictionaryBytes;
-    private final byte[] buffer;
-    private long bufferedBlockStart = -1;
-    private int bufferedEnd;
-
-    private record Key(long columnId, long dictionaryStart) {}
-
-    private BlockDecompressor(ValueColumn column, long dictionaryStart, @Nullable BlockDecompressor evicted) {
-        byte[] header = new byte[Short.BYTES];
-        column.copyData(dictionaryStart, header, header.length);
-        dictionaryBytes = Short.toUnsignedInt((short) BitUtil.VH_LE_SHORT.get(header, 0));
-        int capacity = dictionaryBytes + REUSED_BLOCK_BYTES;
-        buffer = evicted != null && evicted.buffer.length >= capacity ? evicted.buffer : new byte[capacity];
-        column.copyData(dictionaryStart + Short.BYTES, buffer, dictionaryBytes);
-    }
-
-    /** Returns the calling thread's instance, which is valid until its next call. */
-    static BlockDecompressor forDictionary(ValueColumn column, long dictionaryStart) {
-        SequencedMap<Key, BlockDecompressor> cache = CACHES.get();
-        Key key = new Key(column.id, dictionaryStart);
-        BlockDecompressor decompressor = cache.get(key);
-        if (decompressor == null) {
-            decompressor = new BlockDecompressor(
-                    column,
-                    dictionaryStart,
-                    cache.size() < MAX_CACHED_COUNT
-                            ? null
-                            : cache.pollFirstEntry().getValue());
-            cache.put(key, decompressor);
+    /** As {@link #readPrefix}, for the whole block, which it keeps for the next call. All calls pass the same {@code column}. */
+    byte[] readBlock(ValueColumn column, int block, int minBytes) {
+        if (block == bufferedBlock) {
+            Objects.checkFromToIndex(0, minBytes, readSize(inputBuffer, Integer.BYTES));
+            return outputBuffer;
         }
-        return decompressor;
+        bufferedBlock = -1;
+        byte[] input = readInput(column, block, minBytes);
+        byte[] output = decompressInput(input, column.getDictionary(block), readSize(input, Integer.BYTES));
+        if (input.length == inputBuffer.length && output.length == outputBuffer.length) {
+            bufferedBlock = block;
+        }
+        return output;
     }
 
-    /** @param isSequential true to decompress the whole block for the next calls, and not only through the value */
-    void copyValue(
-            ValueColumn column,
-            int block,
-            int offset,
-            int sizeBytes,
-            boolean isSequential,
-            BytesRefBuilder destination) {
+    /** Returns an array that starts with the block's first {@code prefixBytes}, and is valid until the next call. */
+    byte[] readPrefix(ValueColumn column, int block, int prefixBytes) {
+        bufferedBlock = -1;
+        return decompressInput(readInput(column, block, prefixBytes), column.getDictionary(block), prefixBytes);
+    }
+
+    private byte[] readInput(ValueColumn column, int block, int minBytes) {
         long blockStart = column.blockStarts.getLong(block);
-        int valueStart = dictionaryBytes + offset;
-        byte[] output = buffer;
-        if (blockStart != bufferedBlockStart || sizeBytes > bufferedEnd - valueStart) {
-            long blockLimit = column.getBlockLimit(block);
-            Objects.checkFromToIndex(blockStart, blockLimit, column.data.byteSize());
-            int inputBytes = Math.toIntExact(blockLimit - blockStart);
-            byte[] input = inputBytes <= REUSED_BLOCK_BYTES ? INPUT_BUFFERS.get() : new byte[inputBytes];
-            column.copyData(blockStart, input, inputBytes);
-            int compressedBytes = (int) BitUtil.VH_LE_INT.get(input, 0);
-            int blockBytes = (int) BitUtil.VH_LE_INT.get(input, Integer.BYTES);
-            Objects.checkFromIndexSize(BLOCK_HEADER_BYTES, compressedBytes, inputBytes);
-            // A malformed block must not cause a large allocation.
-            Objects.checkIndex(blockBytes, (long) MAX_LZ4_EXPANSION * compressedBytes);
-            Objects.checkFromIndexSize(offset, sizeBytes, blockBytes);
-            output = blockBytes <= REUSED_BLOCK_BYTES ? buffer : Arrays.copyOf(buffer, dictionaryBytes + blockBytes);
-            bufferedBlockStart = -1;
-            bufferedEnd = dictionaryBytes + (isSequential ? blockBytes : offset + sizeBytes);
-            decompressBlock(new ByteArrayDataInput(input, BLOCK_HEADER_BYTES, compressedBytes), output);
-            bufferedBlockStart = blockBytes <= REUSED_BLOCK_BYTES ? blockStart : -1;
-        }
-        destination.copyBytes(output, valueStart, sizeBytes);
+        long blockLimit = column.getBlockLimit(block);
+        Objects.checkFromToIndex(blockStart, blockLimit, column.data.byteSize());
+        int inputBytes = Math.toIntExact(blockLimit - blockStart);
+        byte[] input = inputBytes <= REUSED_BLOCK_BYTES ? inputBuffer : new byte[inputBytes + PADDING_BYTES];
+        column.copyData(blockStart, input, inputBytes);
+        int compressedBytes = readSize(input, 0);
+        int blockBytes = readSize(input, Integer.BYTES);
+        Objects.checkFromIndexSize(BLOCK_HEADER_BYTES, compressedBytes, inputBytes);
+        // A malformed block must not cause a large allocation.
+        Objects.checkIndex(blockBytes, (long) MAX_LZ4_EXPANSION * compressedBytes);
+        Objects.checkFromToIndex(0, minBytes, blockBytes);
+        return input;
     }
 
-    private void decompressBlock(ByteArrayDataInput compressed, byte[] output) {
-        try {
-            LZ4.decompress(compressed, bufferedEnd - dictionaryBytes, output, dictionaryBytes);
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-        }
+    private byte[] decompressInput(byte[] input, byte[] dictionary, int minBytes) {
+        int blockBytes = readSize(input, Integer.BYTES);
+        byte[] output = blockBytes <= REUSED_BLOCK_BYTES ? outputBuffer : new byte[blockBytes + PADDING_BYTES];
+        Lz4Decoder.decompressBlock(input, BLOCK_HEADER_BYTES, dictionary, output, minBytes);
+        return output;
+    }
+
+    private static int readSize(byte[] input, int offset) {
+        return (int) BitUtil.VH_LE_INT.get(input, offset);
     }
 }

@@ -1,6 +1,6 @@
 package io.tidemark.index.stored;
 
-/** How a {@link ValueColumn} is written. A read decompresses half a block, and writing a block hashes the whole dictionary. */
+/** How a {@link ValueColumn} is written. A read decompresses a block through the end of its value. */
 public enum Compression {
     NONE(0, 0),
     TEXT(1024, 8192),

@@ -23,7 +23,7 @@ final class SegmentText implements StoredText {
 
     @Override
     public ValueReader getTexts() {
-        return texts;
+        return texts.createReader();
     }
 
     @Override
@@ -33,7 +33,7 @@ final class SegmentText implements StoredText {
 
     @Override
     public ValueReader getVectors() {
-        return vectors;
+        return vectors.createReader();
     }
 
     @Override

@@ -7,24 +7,25 @@ import io.tidemark.index.io.PackedColumn;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A byte string for each row: the data, four packed columns, and as {@code long}s their offsets and the number of
  * dictionaries. docs/storage-format.md describes the data. Thread-safe.
  */
-public final class ValueColumn implements ValueReader {
+public final class ValueColumn {
     /** The location of a compressed value is its block's index above its offset in that block. */
     static final int OFFSET_BITS = 12;
 
     private static final int PACKED_COLUMN_COUNT = 4;
-    private static final AtomicLong NEXT_ID = new AtomicLong();
-
-    final long id = NEXT_ID.getAndIncrement();
+    private static final ThreadLocal<BlockDecompressor> DECOMPRESSORS = ThreadLocal.withInitial(BlockDecompressor::new);
 
     final MemoryReader memoryReader;
     final MemorySegment data;
@@ -37,6 +38,13 @@ public final class ValueColumn implements ValueReader {
     final long dictionaryCount;
 
     private final boolean loadsValues;
+
+    /** The dictionaries that were used so far. A race only repeats the work: the record's final fields publish it safely. */
+    private @Nullable Dictionary dictionaries;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Dictionary(
+            long start, byte[] paddedBytes, @Nullable Dictionary next) {}
 
     public ValueColumn(MemorySegment content) {
         this(content, /* loadsValues= */ true);
@@ -66,11 +74,20 @@ public final class ValueColumn implements ValueReader {
     }
 
     public ByteString getValue(int row) {
-        BytesRefBuilder value = new BytesRefBuilder();
-        readValue(row, /* isSequential= */ false, value);
-        return value.length() == 0
-                ? ByteString.EMPTY
-                : UnsafeByteOperations.unsafeWrap(value.bytes(), 0, value.length());
+        int sizeBytes = getSizeBytes(row);
+        long location = locations.getLong(row);
+        if (sizeBytes == 0) {
+            return ByteString.EMPTY;
+        }
+        if (dictionaryCount > 0) {
+            int offset = getOffset(location);
+            return ByteString.copyFrom(
+                    DECOMPRESSORS.get().readPrefix(this, getBlock(location), offset + sizeBytes), offset, sizeBytes);
+        }
+        Objects.checkFromIndexSize(location, sizeBytes, data.byteSize());
+        byte[] value = new byte[sizeBytes];
+        copyData(location, value, sizeBytes);
+        return UnsafeByteOperations.unsafeWrap(value);
     }
 
     /** Returns the value's uncompressed size. */
@@ -78,31 +95,56 @@ public final class ValueColumn implements ValueReader {
         return sizes.getInt(row);
     }
 
-    /** Fastest for ascending rows. */
-    @Override
-    public void copyValue(int row, BytesRefBuilder destination) {
-        readValue(row, /* isSequential= */ true, destination);
+    /** Returns a reader for one thread, which is fastest for ascending rows. */
+    public ValueReader createReader() {
+        return new SequentialReader(this, new HashMap<>());
     }
 
-    private void readValue(int row, boolean isSequential, BytesRefBuilder destination) {
-        int sizeBytes = getSizeBytes(row);
-        long location = locations.getLong(row);
-        if (sizeBytes == 0) {
-            destination.clear();
-        } else if (dictionaryCount == 0 && isSequential) {
-            // The next rows are in the same block.
-            memoryReader.copyRange(data, location, location + sizeBytes, destination);
-        } else if (dictionaryCount == 0) {
-            Objects.checkFromIndexSize(location, sizeBytes, data.byteSize());
-            destination.growNoCopy(sizeBytes);
-            destination.setLength(sizeBytes);
-            copyData(location, destination.bytes(), sizeBytes);
-        } else {
-            int block = (int) (location >>> OFFSET_BITS);
-            int offset = (int) location & ((1 << OFFSET_BITS) - 1);
-            BlockDecompressor.forDictionary(this, blockDictionaryStarts.getLong(block))
-                    .copyValue(this, block, offset, sizeBytes, isSequential, destination);
+    /** @param decompressors by the start of their dictionary, because the rows of copied inputs interleave */
+    record SequentialReader(ValueColumn column, Map<Long, BlockDecompressor> decompressors) implements ValueReader {
+        @Override
+        public void copyValue(int row, BytesRefBuilder destination) {
+            int sizeBytes = column.getSizeBytes(row);
+            long location = column.locations.getLong(row);
+            if (sizeBytes == 0) {
+                destination.clear();
+            } else if (column.dictionaryCount == 0) {
+                // The next rows are in the same block of the file.
+                column.memoryReader.copyRange(column.data, location, location + sizeBytes, destination);
+            } else {
+                int block = getBlock(location);
+                int offset = getOffset(location);
+                byte[] values = decompressors
+                        .computeIfAbsent(column.blockDictionaryStarts.getLong(block), _ -> new BlockDecompressor())
+                        .readBlock(column, block, offset + sizeBytes);
+                destination.copyBytes(values, offset, sizeBytes);
+            }
         }
+    }
+
+    private static int getBlock(long location) {
+        return (int) (location >>> OFFSET_BITS);
+    }
+
+    private static int getOffset(long location) {
+        return (int) location & ((1 << OFFSET_BITS) - 1);
+    }
+
+    /** Returns the block's dictionary for {@link Lz4Decoder}. */
+    byte[] getDictionary(int block) {
+        long start = blockDictionaryStarts.getLong(block);
+        for (Dictionary dictionary = dictionaries; dictionary != null; dictionary = dictionary.next()) {
+            if (dictionary.start() == start) {
+                return dictionary.paddedBytes();
+            }
+        }
+        byte[] header = new byte[Short.BYTES];
+        copyData(start, header, header.length);
+        int sizeBytes = Short.toUnsignedInt((short) BitUtil.VH_LE_SHORT.get(header, 0));
+        byte[] paddedBytes = new byte[sizeBytes + Lz4Decoder.PADDING_BYTES];
+        copyData(start + Short.BYTES, paddedBytes, sizeBytes);
+        dictionaries = new Dictionary(start, paddedBytes, dictionaries);
+        return paddedBytes;
     }
 
     /** Returns the start of the next block. A dictionary can precede it. */

@@ -7,10 +7,9 @@ import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.util.compress.LZ4;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one {@link ValueColumn}. Its memory for each row is native. */
 final class ValueColumnWriter {
@@ -45,7 +44,7 @@ final class ValueColumnWriter {
     /** The dictionary, then the values of the unfinished block. */
     private final BytesRefBuilder window = new BytesRefBuilder();
 
-    private final LZ4.FastCompressionHashTable hashTable = new LZ4.FastCompressionHashTable();
+    private @Nullable Lz4Encoder encoder;
     private long dictionaryCount;
     private long dictionaryStart;
     private int dictionaryBytes;
@@ -90,7 +89,7 @@ final class ValueColumnWriter {
             retainedCounts[values.getInput(row)]++;
         }
         for (int input = 0; input < retainedCounts.length; input++) {
-            if (values.inputs().get(input) instanceof ValueColumn column
+            if (values.inputs().get(input) instanceof ValueColumn.SequentialReader(ValueColumn column, var _)
                     && retainedCounts[input] == column.locations.size()
                     && column.dictionaryCount > 0
                     && column.data.byteSize() >= MIN_COPIED_BYTES
@@ -135,7 +134,8 @@ final class ValueColumnWriter {
 
     private void appendRow(int row) throws IOException {
         int input = values.getInput(row);
-        if (firstCopiedBlocks[input] >= 0 && values.inputs().get(input) instanceof ValueColumn column) {
+        if (firstCopiedBlocks[input] >= 0
+                && values.inputs().get(input) instanceof ValueColumn.SequentialReader(ValueColumn column, var _)) {
             int inputRow = values.getInputRow(row);
             locations.add(
                     ((long) firstCopiedBlocks[input] << ValueColumn.OFFSET_BITS) + column.locations.getLong(inputRow));
@@ -165,15 +165,17 @@ final class ValueColumnWriter {
         if (blockBytes == 0) {
             return;
         }
-        // The bound of the LZ4 format for incompressible data.
-        compressed.growNoCopy(blockBytes + blockBytes / 255 + 16);
-        ByteArrayDataOutput block = new ByteArrayDataOutput(compressed.bytes());
-        LZ4.compressWithDictionary(window.bytes(), 0, dictionaryBytes, blockBytes, block, hashTable);
+        if (encoder == null) {
+            encoder = new Lz4Encoder(window.bytes(), dictionaryBytes);
+        }
+        window.grow(window.length() + Lz4Decoder.PADDING_BYTES);
+        compressed.growNoCopy(Lz4Encoder.computeOutputCapacity(blockBytes));
+        int compressedBytes = encoder.compressBlock(window.bytes(), window.length(), compressed.bytes());
         blockStarts.add(getPosition());
         blockDictionaryStarts.add(dictionaryStart);
-        output.writeInt(block.getPosition());
+        output.writeInt(compressedBytes);
         output.writeInt(blockBytes);
-        output.writeBytes(compressed.bytes(), block.getPosition());
+        output.writeBytes(compressed.bytes(), compressedBytes);
         window.setLength(dictionaryBytes);
     }
 

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -42,8 +43,8 @@ class ValueColumnTest {
         verifyValues(content, values);
 
         List<ValueReader> inputs = List.of(
-                new ValueColumn(MemorySegment.ofArray(content)),
-                new ValueColumn(MemorySegment.ofArray(writeColumn(values, Compression.TEXT))),
+                new ValueColumn(MemorySegment.ofArray(content)).createReader(),
+                new ValueColumn(MemorySegment.ofArray(writeColumn(values, Compression.TEXT))).createReader(),
                 createReader(values));
         MergedValues merged = new MergedValues(
                 values.size(), inputs, row -> MergedValues.encodeOrigin(row % 3, values.size() - 1 - row));
@@ -61,7 +62,11 @@ class ValueColumnTest {
         for (int input = 0; input < 3; input++) {
             int firstRow = input;
             MergedValues part = new MergedValues(1000, List.of(createReader(values)), row -> firstRow + 3L * row);
-            inputs.add(input == 2 ? part : new ValueColumn(MemorySegment.ofArray(writeColumn(part, Compression.TEXT))));
+            inputs.add(
+                    input == 2
+                            ? part
+                            : new ValueColumn(MemorySegment.ofArray(writeColumn(part, Compression.TEXT)))
+                                    .createReader());
         }
         for (int firstRow : List.of(0, 1)) {
             byte[] content = writeColumn(
@@ -90,14 +95,21 @@ class ValueColumnTest {
         assertThat(new String(content, StandardCharsets.ISO_8859_1)).contains("secretname");
 
         ValueColumn column = new ValueColumn(MemorySegment.ofArray(content));
-        byte[] rewritten = writeColumn(new MergedValues(500, List.of(column), row -> 500 + row), Compression.TEXT);
+        byte[] rewritten =
+                writeColumn(new MergedValues(500, List.of(column.createReader()), row -> 500 + row), Compression.TEXT);
         verifyValues(rewritten, values.subList(500, 1000));
         assertThat(new String(rewritten, StandardCharsets.ISO_8859_1)).doesNotContain("secretname");
     }
 
     private static void verifyValues(byte[] content, List<ByteString> expected) {
         ValueColumn column = new ValueColumn(MemorySegment.ofArray(content));
+        ValueReader reader = column.createReader();
+        BytesRefBuilder value = new BytesRefBuilder();
         for (int row = 0; row < expected.size(); row++) {
+            reader.copyValue(row, value);
+            assertThat(ByteString.copyFrom(value.bytes(), 0, value.length()).equals(expected.get(row)))
+                    .as("row %d", row)
+                    .isTrue();
             assertThat(column.getValue(row).equals(expected.get(row)))
                     .as("row %d", row)
                     .isTrue();

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.filter.Condition;
-import io.tidemark.index.filter.HeadAttributeIndex;
 import io.tidemark.index.filter.RowFilter;
 import io.tidemark.index.io.BytePool;
 import io.tidemark.index.io.Columns;
@@ -12,6 +11,8 @@ import io.tidemark.index.stored.ValueReader;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class HeadRows implements RowTable {
     private static final int INITIAL_CAPACITY = 8;
 
-    /** The attribute index takes up to five times the size of the terms, and is not part of a head's estimated heap. */
-    private static final int MAX_INDEXED_TERM_BYTES = 2 << 20;
-
     /** Ids and attributes. */
     private final BytePool values = new BytePool();
 
-    private final HeadAttributeIndex attributeIndex =
-            new HeadAttributeIndex(this::getAttributeTerms, this::getAttributes);
+    private final Map<Long, HeadCollection> collectionsById = new ConcurrentHashMap<>();
     private volatile HeadKeys keys = new HeadKeys(values, INITIAL_CAPACITY);
     private volatile Storage storage = Storage.EMPTY.grow(INITIAL_CAPACITY);
     private volatile boolean hasSeveralCollections;
@@ -58,6 +55,9 @@ final class HeadRows implements RowTable {
         if (key.collectionId != current.collectionIds()[0] && !hasSeveralCollections) {
             hasSeveralCollections = true;
         }
+        collectionsById
+                .computeIfAbsent(key.collectionId, _ -> new HeadCollection(this))
+                .appendRow(row);
         rowCount = row + 1;
         return appendOperation(key, current.idHandles()[row], commitTs, clientVersion, row);
     }
@@ -119,6 +119,12 @@ final class HeadRows implements RowTable {
     @Override
     public RowRange getRange(long collectionId) {
         return new RowRange(0, rowCount);
+    }
+
+    @Override
+    public int @Nullable [] findCollectionRows(long collectionId, int endRow) {
+        HeadCollection collection = collectionsById.get(collectionId);
+        return collection == null ? new int[0] : hasSeveralCollections ? collection.listRows(endRow) : null;
     }
 
     @Override
@@ -191,33 +197,28 @@ final class HeadRows implements RowTable {
 
     @Override
     public int countVisibleRows(long collectionId, long snapshotTs) {
-        int committedCount = Columns.findFirst(0, rowCount, row -> getCommitTs(row) > snapshotTs);
+        int endRow = rowCount;
         Storage current = storage;
         if (!hasSeveralCollections) {
             return current.collectionIds()[0] == collectionId
-                    ? committedCount - countEndedRows(collectionId, snapshotTs)
+                    ? Columns.findFirst(0, endRow, row -> getCommitTs(row) > snapshotTs)
+                            - countEndedRows(collectionId, snapshotTs)
                     : 0;
         }
-        int visibleCount = 0;
-        for (int row = 0; row < committedCount; row++) {
-            if (current.collectionIds()[row] == collectionId && current.endTimestamps()[row] > snapshotTs) {
-                visibleCount++;
-            }
-        }
-        return visibleCount;
+        HeadCollection collection = collectionsById.get(collectionId);
+        return collection == null
+                ? 0
+                : collection.countVisibleRows(endRow, current.commitTimestamps(), current.endTimestamps(), snapshotTs);
     }
 
     @Override
     public RowFilter evaluateFilter(long collectionId, CompiledFilter filter) {
         Condition condition = filter.condition();
         int filteredRowCount = rowCount;
-        // With several collections, a query tests only the few rows of its own.
-        FixedBitSet bits = filteredRowCount > 0
-                        && termBytes <= MAX_INDEXED_TERM_BYTES
-                        && !hasSeveralCollections
-                        && getCollectionId(0) == collectionId
-                ? attributeIndex.findMatches(condition, filteredRowCount)
-                : null;
+        HeadCollection collection = collectionsById.get(collectionId);
+        FixedBitSet bits = collection == null
+                ? new FixedBitSet(filteredRowCount)
+                : collection.findMatches(condition, filteredRowCount, termBytes);
         return new RowFilter() {
             @Override
             public boolean test(int row) {
@@ -228,7 +229,7 @@ final class HeadRows implements RowTable {
 
             @Override
             public int estimateRowCount() {
-                return bits == null ? rowCount : bits.cardinality();
+                return bits == null ? filteredRowCount : bits.cardinality();
             }
 
             @Override

@@ -24,6 +24,16 @@ public interface Rows extends RowVisibility {
     /** Returns a range that contains all rows of the collection: exactly those in a segment, every row in a head. */
     RowRange getRange(long collectionId);
 
+    /**
+     * Returns the collection's rows, ascending and whether or not they are visible; or null if its {@linkplain #getRange range} has
+     * no others.
+     *
+     * @param endRow the end of a result of {@link #getRange}
+     */
+    default int @Nullable [] findCollectionRows(long collectionId, int endRow) {
+        return null;
+    }
+
     ByteString getId(int row);
 
     /** Compares the row's id with {@code id} as unsigned bytes, without allocating. */

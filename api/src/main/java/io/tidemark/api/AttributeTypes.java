@@ -11,7 +11,7 @@ public final class AttributeTypes {
     public static final int BOOLEAN = 4;
     public static final int ALL = STRING | NUMBER | BOOLEAN;
 
-    /** Shows that a document has the field, but is no type: it conflicts with no operand. */
+    /** Is no type. A field that has only empty arrays takes string and number operands. */
     public static final int EMPTY_ARRAY = 8;
 
     private AttributeTypes() {}

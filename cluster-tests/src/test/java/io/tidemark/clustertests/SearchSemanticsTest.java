@@ -290,7 +290,7 @@ class SearchSemanticsTest {
     }
 
     @Test
-    void commandLineReportsUnknownFieldsAndRefusesInexactBounds() {
+    void commandLineReportsUnknownFieldsAndKeepsBoundsExact() {
         long commitTs = writeDocuments(List.of(new Document("a", "note", Map.of("priority", 1))));
 
         CommandResult result = runSearchCommand(
@@ -303,7 +303,16 @@ class SearchSemanticsTest {
 
         assertThat(result.requireSuccess()).contains("note");
         assertThat(result.errors()).contains("'privat'", "'creatd'", "'tagz'").doesNotContain("priority");
-        for (String bound : List.of("1.5", "\"2026-03-01\"", "true", "1e30")) {
+        for (String bound : List.of("0.5", "1.5", "1e30")) {
+            String output = runSearchCommand(
+                            commitTs, "--filter={\"field\": \"priority\", \"gte\": " + bound + "}", "note")
+                    .requireSuccess();
+            assertThat(output.contains("note")).as(output).isEqualTo(bound.equals("0.5"));
+        }
+        assertThat(runSearchCommand(commitTs, "--filter={\"field\": \"priority\", \"gte\": \"2026-03-01\"}", "note")
+                        .errors())
+                .contains("field 'priority' with type string");
+        for (String bound : List.of("true", "9223372036854775808")) {
             assertThat(runSearchCommand(commitTs, "--filter={\"field\": \"priority\", \"gte\": " + bound + "}", "note")
                             .errors())
                     .contains("gte must be an integer");

@@ -47,10 +47,12 @@ record FieldCheck(List<FieldProbe> probes) {
         List<String> unknownFields = new ArrayList<>();
         for (int index = 0; index < foundTypes.size(); index++) {
             FieldProbe probe = probes.get(index);
-            int types = foundTypes.get(index);
+            int types = foundTypes.get(index) == AttributeTypes.EMPTY_ARRAY
+                    ? AttributeTypes.STRING | AttributeTypes.NUMBER
+                    : foundTypes.get(index);
             if (types == AttributeTypes.NONE) {
                 unknownFields.add(probe.getField());
-            } else if (types != AttributeTypes.EMPTY_ARRAY && (types & probe.getExpectedTypes()) == 0) {
+            } else if ((types & probe.getExpectedTypes()) == 0) {
                 throw new TidemarkException(
                         ErrorCode.INVALID_REQUEST,
                         "'filter' compares field '" + probe.getField() + "' with type "

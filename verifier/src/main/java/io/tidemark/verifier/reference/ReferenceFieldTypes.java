@@ -40,9 +40,13 @@ final class ReferenceFieldTypes {
                             .forEach(types::add);
                 }
             }
+            if (types.isEmpty()) {
+                // An empty array could have elements of either type.
+                types.addAll(List.of(String.class, Number.class));
+            }
             if (!isKnown) {
                 unknownFields.add(field);
-            } else if (!types.isEmpty() && !expectedTypes.isEmpty() && Collections.disjoint(types, expectedTypes)) {
+            } else if (!expectedTypes.isEmpty() && Collections.disjoint(types, expectedTypes)) {
                 mistypedFields.add(field);
             }
         });

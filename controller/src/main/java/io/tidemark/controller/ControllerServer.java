@@ -106,7 +106,8 @@ public final class ControllerServer implements AutoCloseable {
         synchronized (member) {
             dueMicros = member.runTimers();
         }
-        if (dueMicros < timerMicros) {
+        // A follower needs no timer, because Raft calls handleLeadership.
+        if (dueMicros < timerMicros && isLeader()) {
             timerMicros = dueMicros;
             loop.scheduleTask(
                     () -> {
@@ -131,6 +132,11 @@ public final class ControllerServer implements AutoCloseable {
         public void restoreState(long term, long index, ByteString state) {
             StateSnapshot snapshot = StoredFormat.parseSnapshot(state);
             runTransition(() -> member.restoreState(snapshot));
+        }
+
+        @Override
+        public void handleLeadership() {
+            loop.submitTask(ControllerServer.this::runTimers);
         }
 
         /** Runs on Raft's thread, so that a replay is throttled and a failure stops the process. */

@@ -61,9 +61,7 @@ public final class LogServer implements AutoCloseable {
                 _ -> server.shards.values().forEach(shard -> shard.publisher().publishDuePages()));
         server.scheduleTask(server.maintainer, "start", START_INTERVAL_MS, server::reconcileMember);
         var _ = server.reporter.scheduleWithFixedDelay(
-                () -> server.pauseDetector.recordTick(System.nanoTime()), 0, REPORT_INTERVAL_MS, TimeUnit.MILLISECONDS);
-        // Followers repeat the report too: the leader may have failed, or may be unable to reach the sequencer.
-        server.scheduleTask(server.reporter, "report", REPORT_INTERVAL_MS, server::reportPosition);
+                server::reportPositions, 0, REPORT_INTERVAL_MS, TimeUnit.MILLISECONDS);
         server.scheduleTask(server.maintainer, "compact", COMPACTION_INTERVAL_MS, server::compactLog);
         server.scheduleTask(server.maintainer, "erase", ERASURE_INTERVAL_MS, server::eraseRecords);
         controller.addReportContributor(report -> server.shards.forEach(
@@ -79,16 +77,24 @@ public final class LogServer implements AutoCloseable {
     }
 
     private void scheduleTask(ScheduledExecutorService scheduler, String action, int intervalMs, ShardTask task) {
-        Runnable runForAllShards = () -> {
-            for (LogShard shard : controller.getView().getLogShards()) {
-                try {
-                    task.runTask(shard);
-                } catch (IOException | RuntimeException exception) {
-                    LOGGER.warn("Cannot {} log shard {}; retrying", action, shard.getId(), exception);
-                }
+        var _ = scheduler.scheduleWithFixedDelay(
+                () -> runForAllShards(action, task), 0, intervalMs, TimeUnit.MILLISECONDS);
+    }
+
+    private void runForAllShards(String action, ShardTask task) {
+        for (LogShard shard : controller.getView().getLogShards()) {
+            try {
+                task.runTask(shard);
+            } catch (IOException | RuntimeException exception) {
+                LOGGER.warn("Cannot {} log shard {}; retrying", action, shard.getId(), exception);
             }
-        };
-        var _ = scheduler.scheduleWithFixedDelay(runForAllShards, 0, intervalMs, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Followers repeat the report too: the leader may have failed, or may be unable to reach the sequencer. */
+    private void reportPositions() {
+        pauseDetector.recordTick(System.nanoTime());
+        runForAllShards("report", this::reportPosition);
     }
 
     /** A node that was replaced while it was down starts its member once more, because closing it deletes the files. */

@@ -135,6 +135,7 @@ final class RatisMember implements AutoCloseable {
                 () -> {
                     voteTimeout.resetBackoff();
                     LOG.info("Leading {} in term {}", groupName, getStatus().getTerm());
+                    delegate.handleLeadership();
                 });
         Parameters parameters = new Parameters();
         parameters.put(GuardedRpcType.TRANSPORT_PARAMETER, transport, GuardedTransport.class);
@@ -176,7 +177,9 @@ final class RatisMember implements AutoCloseable {
         isRunning = true;
         leadershipMonitor.start();
         // Nothing commits before the guard opens, so no entry is applied before the snapshot.
-        pollerThread = Thread.ofVirtual()
+        pollerThread = Thread.ofPlatform()
+                .daemon()
+                .name(groupName + "-poller")
                 .start(new PeerPoller(context, membership, guard, this::isLive, this::getStatus, excludedAddresses));
     }
 

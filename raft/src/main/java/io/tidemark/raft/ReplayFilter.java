@@ -21,6 +21,11 @@ final class ReplayFilter implements ReplicatedStateMachine {
     }
 
     @Override
+    public void handleLeadership() {
+        delegate.handleLeadership();
+    }
+
+    @Override
     public void restoreState(long term, long index, ByteString state) {
         if (index > appliedIndex) {
             appliedIndex = index;

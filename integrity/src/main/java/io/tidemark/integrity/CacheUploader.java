@@ -6,6 +6,7 @@ import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.index.segment.UnreadableFileException;
 import io.tidemark.node.EventLoop;
+import io.tidemark.node.ThrottledTask;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +41,7 @@ public final class CacheUploader implements AutoCloseable {
     /** Their uploads are retried, but do not keep a segment from being declared lost. */
     private final Set<SegmentObject> unreadableObjects = ConcurrentHashMap.newKeySet();
 
+    private final ThrottledTask upload = new ThrottledTask(uploadLoop, this::uploadObjects, POLL_INTERVAL_MICROS);
     private volatile List<SegmentObject> pendingObjects = List.of();
     private long nextUploadNanos = System.nanoTime();
 
@@ -62,7 +64,6 @@ public final class CacheUploader implements AutoCloseable {
 
     public void start() {
         scanLoop.repeatTask(this::scanCache, POLL_INTERVAL_MICROS);
-        uploadLoop.repeatTask(this::uploadObjects, POLL_INTERVAL_MICROS);
     }
 
     private void scanCache() {
@@ -72,6 +73,9 @@ public final class CacheUploader implements AutoCloseable {
                 .flatMap(manifest -> DamagedSegment.listDamagedObjects(manifest).stream())
                 .filter(object -> Files.exists(getDirectory(object).resolve(object.getKey())))
                 .toList();
+        if (!pendingObjects.isEmpty() || !unreadableObjects.isEmpty()) {
+            upload.requestRun();
+        }
     }
 
     private void uploadObjects() {

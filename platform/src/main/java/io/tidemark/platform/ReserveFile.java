@@ -68,11 +68,11 @@ public final class ReserveFile {
         }
     }
 
-    /** Grows the file by one step, if it is below its full size and the disk has space. */
-    public synchronized void refillSpace() throws IOException {
+    /** Grows the file by one step, if it is below its full size and the disk has space. Returns true if it grew. */
+    public synchronized boolean refillSpace() throws IOException {
         if (readSize() >= Math.clamp(disk.minFreeBytes() / SIZE_DIVISOR, MIN_SIZE_BYTES, MAX_SIZE_BYTES)
                 || disk.readUnreservedBytes() < REFILL_STEP_BYTES) {
-            return;
+            return false;
         }
         // A compressing file system would allocate nothing for zeros.
         byte[] content = new byte[REFILL_STEP_BYTES];
@@ -81,6 +81,7 @@ public final class ReserveFile {
             file.write(ByteBuffer.wrap(content));
             file.force(false);
         }
+        return true;
     }
 
     private long readSize() throws IOException {

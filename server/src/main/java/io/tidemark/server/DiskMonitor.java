@@ -25,6 +25,11 @@ import org.slf4j.LoggerFactory;
 final class DiskMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
     private static final long CHECK_INTERVAL_MICROS = 100_000;
+
+    /** Applies while the reserve is full, and each disk has {@link #AMPLE_SPACE_BYTES} more than its limit. */
+    private static final long RELAXED_CHECK_INTERVAL_MICROS = 1_000_000;
+
+    private static final long AMPLE_SPACE_BYTES = 2L << 30;
     /** What each role must write to keep searches fresh. Only these directories may use reserved space. */
     private static final Map<Role, String> ESSENTIAL_DIRECTORIES = Map.of(
             Role.CONTROLLER, "raft",
@@ -33,6 +38,7 @@ final class DiskMonitor {
             Role.VECTOR_READER, "vector-reader/runs");
 
     private final NodeConfig config;
+    private final EventLoop loop = new EventLoop("disk-monitor");
     private final Map<Path, DiskSpace> disksByDirectory = new LinkedHashMap<>();
     private final Set<Path> lowDirectories = new HashSet<>();
     private final @Nullable ReserveFile reserve;
@@ -63,15 +69,26 @@ final class DiskMonitor {
         if (!config.roles().equals(Set.of(Role.BROKER))) {
             // The heartbeat must not wait for a stalled disk, so it sends the result of the latest check.
             controller.addReportContributor(report -> report.addAllDisks(reports));
-            new EventLoop("disk-monitor").repeatTask(this::checkDisks, CHECK_INTERVAL_MICROS);
+            loop.submitTask(this::repeatCheck);
         }
     }
 
-    private void checkDisks() {
+    private void repeatCheck() {
+        boolean isRelaxed = false;
+        try {
+            isRelaxed = checkDisks();
+        } finally {
+            loop.scheduleTask(this::repeatCheck, isRelaxed ? RELAXED_CHECK_INTERVAL_MICROS : CHECK_INTERVAL_MICROS);
+        }
+    }
+
+    /** Returns true if the reserve is full and each disk has ample space. */
+    private boolean checkDisks() {
+        boolean hasReserveGrown = false;
         try {
             addObjectStore();
             if (reserve != null) {
-                reserve.refillSpace();
+                hasReserveGrown = reserve.refillSpace();
                 // For the small files that are written without a claim.
                 reserve.claimSpace(0);
             }
@@ -82,6 +99,10 @@ final class DiskMonitor {
                 .filter(entry -> entry.getValue().minFreeBytes() > 0)
                 .map(entry -> checkDisk(entry.getKey(), entry.getValue()))
                 .toList();
+        return !hasReserveGrown
+                && reports.stream()
+                        .allMatch(disk ->
+                                !disk.getIsLow() && disk.getFreeBytes() - disk.getMinFreeBytes() > AMPLE_SPACE_BYTES);
     }
 
     /** A local object store may be created after the node has started. */

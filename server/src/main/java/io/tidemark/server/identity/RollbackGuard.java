@@ -13,6 +13,7 @@ import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.TimestampRange;
 import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeConfig;
+import io.tidemark.node.ThrottledTask;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -77,7 +78,9 @@ public final class RollbackGuard implements AutoCloseable {
         while (!tryClearNode(observed)) {
             Thread.sleep(RETRY_INTERVAL);
         }
-        recorder.repeatTask(this::recordLastWrite, RECORD_INTERVAL_MICROS);
+        ThrottledTask recording = new ThrottledTask(recorder, this::recordLastWrite, RECORD_INTERVAL_MICROS);
+        controller.addCutListener(_ -> recording.requestRun());
+        recording.requestRun();
     }
 
     private boolean tryClearNode(ObservedHistory observed) throws IOException, InterruptedException {

@@ -126,6 +126,9 @@ final class GuardedTransport implements RaftServerRpc {
 
     /** Throws unless a leader with {@code configuration} may send to the member. See journal/bugs/lost-member-counts-in-four.md. */
     void checkReplicationTarget(RaftPeerId recipientId, RaftConfiguration configuration) throws IOException {
+        if (!membership.hasLostMember()) {
+            return;
+        }
         List<RaftPeerId> voterIds = configuration.getAllPeers().stream()
                 .map(RaftPeer::getId)
                 .distinct()

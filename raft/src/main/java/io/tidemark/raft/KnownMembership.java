@@ -42,6 +42,15 @@ final class KnownMembership {
         return memberId < membership.getMembersCount() ? membership.getMembers(memberId) : null;
     }
 
+    boolean hasLostMember() {
+        for (GroupMember member : getLatest().getMembersList()) {
+            if (member.getState() == GroupMember.State.LOST) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean hasState(RaftPeerId peerId, Set<GroupMember.State> states) {
         GroupMember member = findMember(peerId);
         return member != null && states.contains(member.getState());

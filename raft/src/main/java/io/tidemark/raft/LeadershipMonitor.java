@@ -18,7 +18,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.apache.ratis.client.impl.ClientProtoUtils;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -74,7 +73,7 @@ final class LeadershipMonitor implements AutoCloseable {
     private final RateLimiter readFailureRate = RateLimiter.create(0.1);
 
     private final AtomicInteger unansweredCheckCount = new AtomicInteger();
-    private volatile long probedTerm = -1;
+    private volatile long checkedTerm = -1;
     private volatile long abandonedTerm = -1;
     private volatile long nextCandidacyNanos = System.nanoTime();
     private volatile boolean isDiskLow;
@@ -110,7 +109,7 @@ final class LeadershipMonitor implements AutoCloseable {
 
     /** Returns true if this follower's own calls do not reach the leader of {@code term}, as those of clients would not. */
     boolean isLeaderUnreachable(long term) {
-        return term == probedTerm && unansweredCheckCount.get() > MAX_UNANSWERED_CHECK_COUNT;
+        return term == checkedTerm && unansweredCheckCount.get() > MAX_UNANSWERED_CHECK_COUNT;
     }
 
     boolean hasDiskSpace() {
@@ -147,14 +146,24 @@ final class LeadershipMonitor implements AutoCloseable {
 
     private void runCheck() {
         long term = division.getInfo().getCurrentTerm();
-        // A leader with a low disk needs replies, which have the state of the followers' disks.
-        listRunningAppenders()
-                .forEach(isDiskLow ? FollowerAppender::triggerHeartbeat : FollowerAppender::repeatHeartbeat);
-        probeLeader(term);
+        if (term != checkedTerm) {
+            unansweredCheckCount.set(0);
+            lowDiskCheckCount = 0;
+            flushStall.checkCount = 0;
+            applyStall.checkCount = 0;
+            checkedTerm = term;
+        }
+        probeLeader();
         if ((checkNumber++ % DISK_INTERVAL_CHECK_COUNT == 0 || isDiskLow) && diskCheck.isDone()) {
             diskCheck = CompletableFuture.runAsync(
                     () -> isDiskLow = DiskLimits.getDisk(directory).isLow(), BLOCKING_EXECUTOR);
         }
+        if (!division.getInfo().isLeader()) {
+            return;
+        }
+        // A leader with a low disk needs replies, which have the state of the followers' disks.
+        listRunningAppenders()
+                .forEach(isDiskLow ? FollowerAppender::triggerHeartbeat : FollowerAppender::repeatHeartbeat);
         String reason = findStepDownReason();
         if (reason != null && term != abandonedTerm) {
             abandonedTerm = term;
@@ -164,7 +173,8 @@ final class LeadershipMonitor implements AutoCloseable {
     }
 
     private void stepDown(long term, String reason) {
-        Optional<FollowerInfo> successor = streamVoterAppenders()
+        Optional<FollowerInfo> successor = transport.listAppenders().stream()
+                .filter(LeadershipMonitor::isVoterAppender)
                 .map(FollowerAppender::getFollower)
                 .max(Comparator.comparingLong(FollowerInfo::getMatchIndex)
                         .thenComparingLong(FollowerInfo::getNextIndex));
@@ -192,12 +202,8 @@ final class LeadershipMonitor implements AutoCloseable {
         }
     }
 
-    private void probeLeader(long term) {
+    private void probeLeader() {
         RaftPeerId leaderId = division.getInfo().getLeaderId();
-        if (term != probedTerm) {
-            unansweredCheckCount.set(0);
-            probedTerm = term;
-        }
         if (leaderId != null
                 && !leaderId.equals(division.getId())
                 && unansweredCheckCount.incrementAndGet() >= PROBE_INTERVAL_CHECK_COUNT) {
@@ -238,13 +244,18 @@ final class LeadershipMonitor implements AutoCloseable {
 
     /** Returns true if the followers that meet {@code condition} could elect a leader without this member. */
     private boolean hasMajority(Predicate<FollowerAppender> condition) {
-        long followerCount = streamVoterAppenders().filter(condition).count();
-        return followerCount > division.getRaftConf().getCurrentPeers().size() / 2;
+        int followerCount = 0;
+        for (FollowerAppender appender : transport.listAppenders()) {
+            if (condition.test(appender) && isVoterAppender(appender)) {
+                followerCount++;
+            }
+        }
+        return followerCount > 0
+                && followerCount > division.getRaftConf().getCurrentPeers().size() / 2;
     }
 
-    private Stream<FollowerAppender> streamVoterAppenders() {
-        return listRunningAppenders().stream()
-                .filter(appender -> !appender.getLeaderState().isFollowerBootstrapping(appender.getFollower()));
+    private static boolean isVoterAppender(FollowerAppender appender) {
+        return appender.isRunning() && !appender.getLeaderState().isFollowerBootstrapping(appender.getFollower());
     }
 
     private List<FollowerAppender> listRunningAppenders() {

@@ -22,7 +22,9 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
 /** Routes inbound Raft messages to this process's members. */
 final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
@@ -69,8 +71,7 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
         return runHandler(
                 request.getGroupName(),
                 request.getMembership(),
-                member -> member.handleAppend(AppendEntriesRequestProto.parseFrom(
-                                request.getPayload().toByteArray()))
+                member -> member.handleAppend(parseAppend(request))
                         .thenApply(reply -> wrapReply(reply).toBuilder()
                                 .setIsLeaderUnreachable(member.isLeaderUnreachable())
                                 .setHasDiskSpace(member.hasDiskSpace())
@@ -88,13 +89,11 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
         return runHandler(
                 request.getGroupName(),
                 request.getMembership(),
-                member -> member.handleAppend(AppendEntriesRequestProto.parseFrom(
-                                request.getPayload().toByteArray()))
-                        .thenAccept(reply -> {
-                            if (reply.getResult() != AppendResult.SUCCESS || member.isLeaderUnreachable()) {
-                                throw new IllegalStateException("The next heartbeat needs a reply");
-                            }
-                        }));
+                member -> member.handleAppend(parseAppend(request)).thenAccept(reply -> {
+                    if (reply.getResult() != AppendResult.SUCCESS || member.isLeaderUnreachable()) {
+                        throw new IllegalStateException("The next heartbeat needs a reply");
+                    }
+                }));
     }
 
     @Override
@@ -156,6 +155,15 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
         }
         observer.onNext(response.build());
         observer.onCompleted();
+    }
+
+    /** The entries share one array. */
+    private static AppendEntriesRequestProto parseAppend(RatisMessage request) throws IOException {
+        CodedInputStream input = UnsafeByteOperations.unsafeWrap(
+                        request.getPayload().toByteArray())
+                .newCodedInput();
+        input.enableAliasing(true);
+        return AppendEntriesRequestProto.parseFrom(input);
     }
 
     private static RatisMessage wrapReply(MessageLite reply) {

@@ -1,5 +1,6 @@
 package io.tidemark.controller.catalog;
 
+import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
@@ -24,6 +25,9 @@ public final class Manifests {
     private final List<PartitionManifest> manifests;
     private long version;
     private long mergeCount;
+
+    /** Null after a manifest has changed. Every cut needs it. */
+    private @Nullable List<DamagedSegment> damagedSegments;
     /** A lower bound on every {@code expires_ts}, so that most cuts scan no segments. */
     private long nextExpiryTs;
 
@@ -133,6 +137,15 @@ public final class Manifests {
         }
     }
 
+    public List<DamagedSegment> listDamagedSegments() {
+        if (damagedSegments == null) {
+            damagedSegments = manifests.stream()
+                    .flatMap(manifest -> DamagedSegment.listSegments(manifest).stream())
+                    .toList();
+        }
+        return damagedSegments;
+    }
+
     public long getVersion() {
         return version;
     }
@@ -174,6 +187,7 @@ public final class Manifests {
                 .filter(segment -> !edited.getSegmentsList().contains(segment))
                 .forEach(segment -> ledger.retireSegment(segment, ts));
         manifests.set(manifest.getPartition(), manifest);
+        damagedSegments = null;
         PartitionManifest.Builder difference = manifest.toBuilder().clearSegments();
         for (SegmentInfo segment : manifest.getSegmentsList()) {
             difference.addSegments(

@@ -6,7 +6,6 @@ import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.LogRetentionSnapshot;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.sequencer.CutLog;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -48,7 +47,7 @@ public final class LogRetention {
         // After an upgrade, it is unknown when the retained cuts were flushed.
         long storedTs = hasStoreHistory ? manifests.computeMinimumFlushedTs() : 0;
         hasStoreHistory = true;
-        for (DamagedSegment segment : listDamagedSegments()) {
+        for (DamagedSegment segment : manifests.listDamagedSegments()) {
             // The patches of a history segment's range were resolved against older versions, which a rebuild needs too.
             long afterTs = segment.isHistory() ? 0 : segment.info().getAfterTs();
             if (cutLog.hasRecords(afterTs, segment.info().getThroughTs())) {
@@ -95,7 +94,7 @@ public final class LogRetention {
     }
 
     private boolean hasHoldingDamage(long releasedTs) {
-        return listDamagedSegments().stream()
+        return manifests.listDamagedSegments().stream()
                 .anyMatch(segment -> !segment.isLost() || segment.damage().getDetectedTs() > releasedTs);
     }
 
@@ -105,11 +104,5 @@ public final class LogRetention {
                 .setHasStoreHistory(hasStoreHistory)
                 .setRestorableTs(restorableTs)
                 .setReleasedDamageTs(releasedDamageTs));
-    }
-
-    private List<DamagedSegment> listDamagedSegments() {
-        return manifests.listManifests().stream()
-                .flatMap(manifest -> DamagedSegment.listSegments(manifest).stream())
-                .toList();
     }
 }

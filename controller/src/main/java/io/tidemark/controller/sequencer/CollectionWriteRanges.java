@@ -7,28 +7,27 @@ import io.tidemark.api.proto.ShardReport;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.proto.ViewUpdate;
 import io.tidemark.controller.proto.WriteRanges;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a change feed pass a truncated part of the log that held only other collections' records. The invariant: every record
  * of a live collection above {@link #unlistedTs} lies in one of its ranges. See journal/bugs/k57-other-writes-end-pinned-feed.md.
  */
 public final class CollectionWriteRanges {
-    private static final int MAX_RANGE_COUNT = 4;
 
-    private final Map<Long, WriteRanges> rangesByCollection = new HashMap<>();
+    private final Map<Long, RangeList> rangesByCollection = new HashMap<>();
     /** The last cut with records of unknown collections. */
     private long unlistedTs;
 
     public CollectionWriteRanges(StateSnapshot snapshot) {
         unlistedTs = snapshot.getUnlistedWriteTs();
-        WriteRanges unknown = createRanges(snapshot.getView().getCut().getTs());
+        WriteRanges unknown = new RangeList(snapshot.getView().getCut().getTs()).toMessage();
         for (Collection collection : snapshot.getView().getCollectionsList()) {
-            rangesByCollection.put(collection.getId(), snapshot.getWriteRangesOrDefault(collection.getId(), unknown));
+            rangesByCollection.put(
+                    collection.getId(), new RangeList(snapshot.getWriteRangesOrDefault(collection.getId(), unknown)));
         }
     }
 
@@ -45,19 +44,19 @@ public final class CollectionWriteRanges {
         }
         // A published collection is listed again, and keeps its ranges.
         changes.getCollectionsList()
-                .forEach(created -> rangesByCollection.putIfAbsent(created.getId(), createRanges(cut.getTs())));
+                .forEach(created -> rangesByCollection.putIfAbsent(created.getId(), new RangeList(cut.getTs())));
         changes.getDropsList().forEach(drop -> rangesByCollection.remove(drop.getCollectionId()));
     }
 
     /** Returns a timestamp of at least {@code afterTs}, such that the collection has no record in (afterTs, result]. */
     public long findIdleThroughTs(long collectionId, long afterTs, long latestTs) {
-        WriteRanges ranges = rangesByCollection.get(collectionId);
+        RangeList ranges = rangesByCollection.get(collectionId);
         if (ranges == null || afterTs < unlistedTs) {
             return afterTs;
         }
         return Math.max(
                 afterTs,
-                ranges.getRangesList().stream()
+                ranges.toMessage().getRangesList().stream()
                         .filter(range -> range.getThroughTs() > afterTs)
                         .mapToLong(WriteRanges.Range::getAfterTs)
                         .findFirst()
@@ -65,49 +64,72 @@ public final class CollectionWriteRanges {
     }
 
     public void writeSnapshot(StateSnapshot.Builder snapshot) {
-        snapshot.putAllWriteRanges(rangesByCollection).setUnlistedWriteTs(unlistedTs);
+        rangesByCollection.forEach((id, ranges) -> snapshot.putWriteRanges(id, ranges.toMessage()));
+        snapshot.setUnlistedWriteTs(unlistedTs);
     }
 
     private void addRange(long collectionId, ShardRange range, long nextSequence, long truncatedTs) {
-        WriteRanges known = rangesByCollection.get(collectionId);
+        RangeList known = rangesByCollection.get(collectionId);
         if (known == null || nextSequence <= range.getFirstSequence()) {
             return;
         }
         long afterTs = range.getFirstCommitTs() - 1;
-        WriteRanges.Builder ranges =
-                known.toBuilder().addRanges(createRange(afterTs, afterTs + nextSequence - range.getFirstSequence()));
-        if (ranges.getRangesCount() > MAX_RANGE_COUNT) {
-            int index = selectMergeIndex(ranges.getRangesList(), truncatedTs);
-            ranges.setRanges(
-                            index,
-                            createRange(
-                                    ranges.getRanges(index).getAfterTs(),
-                                    ranges.getRanges(index + 1).getThroughTs()))
-                    .removeRanges(index + 1);
+        known.addRange(afterTs, afterTs + nextSequence - range.getFirstSequence(), truncatedTs);
+    }
+
+    /** The ranges of one collection, in order. A cut can update hundreds of them, so an update allocates nothing. */
+    private static final class RangeList {
+        private static final int MAX_RANGE_COUNT = 4;
+
+        /** Range {@code i} is {@code (bounds[2 * i], bounds[2 * i + 1]]}. */
+        private final long[] bounds = new long[2 * (MAX_RANGE_COUNT + 1)];
+
+        private int boundCount;
+
+        /** Null after an update, so that a snapshot converts only the collections that have changed. */
+        private @Nullable WriteRanges message;
+
+        RangeList(long throughTs) {
+            addRange(0, throughTs, 0);
         }
-        rangesByCollection.put(collectionId, ranges.build());
-    }
 
-    /** Returns the range to merge with its successor. A gap before a truncated range is useless; else the shortest goes. */
-    private static int selectMergeIndex(List<WriteRanges.Range> ranges, long truncatedTs) {
-        return ranges.get(1).getAfterTs() < truncatedTs
-                ? 0
-                : IntStream.range(0, ranges.size() - 1)
-                        .boxed()
-                        .min(Comparator.comparingLong(
-                                index -> ranges.get(index + 1).getAfterTs()
-                                        - ranges.get(index).getThroughTs()))
-                        .orElseThrow();
-    }
+        RangeList(WriteRanges stored) {
+            stored.getRangesList().forEach(range -> addRange(range.getAfterTs(), range.getThroughTs(), 0));
+        }
 
-    private static WriteRanges createRanges(long throughTs) {
-        return WriteRanges.newBuilder().addRanges(createRange(0, throughTs)).build();
-    }
+        void addRange(long afterTs, long throughTs, long truncatedTs) {
+            message = null;
+            bounds[boundCount++] = afterTs;
+            bounds[boundCount++] = throughTs;
+            if (boundCount == bounds.length) {
+                int gapIndex = selectGap(truncatedTs);
+                boundCount -= 2;
+                System.arraycopy(bounds, gapIndex + 2, bounds, gapIndex, boundCount - gapIndex);
+            }
+        }
 
-    private static WriteRanges.Range createRange(long afterTs, long throughTs) {
-        return WriteRanges.Range.newBuilder()
-                .setAfterTs(afterTs)
-                .setThroughTs(throughTs)
-                .build();
+        /** Returns the index at which the gap to close starts: one before a truncated range, or else the shortest. */
+        private int selectGap(long truncatedTs) {
+            int gapIndex = 1;
+            if (bounds[2] >= truncatedTs) {
+                for (int index = 3; index < boundCount - 1; index += 2) {
+                    if (bounds[index + 1] - bounds[index] < bounds[gapIndex + 1] - bounds[gapIndex]) {
+                        gapIndex = index;
+                    }
+                }
+            }
+            return gapIndex;
+        }
+
+        WriteRanges toMessage() {
+            if (message == null) {
+                WriteRanges.Builder ranges = WriteRanges.newBuilder();
+                for (int index = 0; index < boundCount; index += 2) {
+                    ranges.addRangesBuilder().setAfterTs(bounds[index]).setThroughTs(bounds[index + 1]);
+                }
+                message = ranges.build();
+            }
+            return message;
+        }
     }
 }

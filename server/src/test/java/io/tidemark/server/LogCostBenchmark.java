@@ -200,7 +200,7 @@ final class LogCostBenchmark {
                 writeCount,
                 deliveryCount.sumThenReset(),
                 failureCount.sumThenReset());
-        for (String name : durationsMs.keySet()) {
+        for (String name : List.copyOf(durationsMs.keySet())) {
             Map<Integer, Double> percentiles =
                     Quantiles.percentiles().indexes(50, 99).compute(List.copyOf(durationsMs.remove(name)));
             System.out.printf(" %s %.1f/%.1f", name, percentiles.get(50), percentiles.get(99));

@@ -95,7 +95,7 @@ public final class Broker implements AutoCloseable {
         RoundCounters rounds = new RoundCounters();
         freshness = new FreshnessProof(controller, Ticker.systemTicker());
         SnapshotSelector selector = new SnapshotSelector(controller, readers, freshness);
-        AdmissionController admission = new AdmissionController();
+        AdmissionController admission = new AdmissionController(readers::getRoundTripNanos);
         CollectionService collections = new CollectionService(controller);
         NodeCredentials credentials = context.getCredentials();
         metrics = new BrokerMetrics(controller, tree, rounds, admission, freshness, credentials);
@@ -162,7 +162,7 @@ public final class Broker implements AutoCloseable {
         CollectionService collections =
                 new CollectionService(controller, _ -> ReadPathWarmUp.createCollection(view.getPartitionCount()));
         RoundCounters rounds = new RoundCounters();
-        AdmissionController admission = new AdmissionController();
+        AdmissionController admission = new AdmissionController(tree.getReaders()::getRoundTripNanos);
         BrokerMetrics privateMetrics = new BrokerMetrics(controller, tree, rounds, admission, freshness, credentials);
         ReadOpener opener =
                 new ReadOpener(view, collections, selector, admission, tree, rounds, privateMetrics.getStageListener());

@@ -48,6 +48,6 @@ class LargeFetchTest extends BrokerFixture {
     }
 
     private static boolean hasPermit(ReaderRequest request) {
-        return request.getMaxResponseBytes() == Integer.MAX_VALUE;
+        return request.getHasMemoryPermit();
     }
 }

@@ -32,7 +32,7 @@ class WaitingSearchPermitTest extends BrokerFixture {
                 if (!query.request().hasKeyword() || query.request().getIsProbe()) {
                     return response;
                 }
-                if (query.request().getMaxResponseBytes() != Integer.MAX_VALUE) {
+                if (!query.request().getHasMemoryPermit()) {
                     return ResultMerger.createFailure(new TidemarkException(ErrorCode.PAYLOAD_TOO_LARGE, "too large"));
                 }
                 queriesWithPermit.release();
@@ -126,6 +126,6 @@ class WaitingSearchPermitTest extends BrokerFixture {
     }
 
     private static boolean hasPermit(FakeReader.Query query) {
-        return query.request().getMaxResponseBytes() == Integer.MAX_VALUE;
+        return query.request().getHasMemoryPermit();
     }
 }

@@ -119,10 +119,7 @@ public final class GrpcLink implements Link {
 
         @Override
         public void onMessage(ExchangeResponse message) {
-            long delayNanos = message.getResponsesCount() == 0
-                    ? 0
-                    : ProcessDelay.measureEventLoopNanos() + ProcessDelay.measureVirtualThreadNanos();
-            peer.receiveMessage(ProcessDelay.addDelay(message, delayNanos));
+            peer.receiveMessage(message);
             if (++consumedMessageCount == INBOUND_MESSAGE_WINDOW / 2) {
                 consumedMessageCount = 0;
                 source.request(INBOUND_MESSAGE_WINDOW / 2);

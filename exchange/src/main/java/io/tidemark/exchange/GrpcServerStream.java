@@ -12,7 +12,6 @@ public final class GrpcServerStream implements InboundStream.Output {
     private static final int REQUEST_WINDOW = 64;
 
     private final ServerCallStreamObserver<ExchangeResponse> output;
-    private volatile long eventLoopDelayNanos;
 
     // Confined to the transport's callbacks, which are serialized.
     private int consumedMessageCount;
@@ -35,7 +34,6 @@ public final class GrpcServerStream implements InboundStream.Output {
         return new StreamObserver<>() {
             @Override
             public void onNext(ExchangeRequest message) {
-                eventLoopDelayNanos = ProcessDelay.measureEventLoopNanos();
                 stream.receiveMessage(message, System.nanoTime());
                 consumedMessageCount++;
                 if (output.isReady()) {
@@ -70,7 +68,7 @@ public final class GrpcServerStream implements InboundStream.Output {
 
     @Override
     public void sendMessage(ExchangeResponse message) {
-        output.onNext(ProcessDelay.addDelay(message, eventLoopDelayNanos));
+        output.onNext(message);
     }
 
     @Override

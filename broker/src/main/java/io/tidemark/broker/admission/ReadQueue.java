@@ -1,82 +1,55 @@
 package io.tidemark.broker.admission;
 
 import io.tidemark.broker.admission.ReadTicket.State;
-import io.tidemark.query.QueueDelay;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 
 /**
- * A broker's queue of reads. A read runs when both its collection's {@link CongestionWindow} and the shared one have room. The first
- * follows the collection's own delay at the readers, and the second the delay that all collections have. Not thread-safe.
- *
- * <p>A burst may wait for half of its timeout. Once a read has waited that long in vain, the queue sheds: it refuses the
- * reads that it would otherwise defer.
+ * A broker's queue of reads. A read runs when the {@link ReadLimit} of its class has room, and either the shared limit has room or
+ * the class has less than an equal share of it. See {@code journal/load-rule.md}. Not thread-safe.
  */
 final class ReadQueue {
-    static final int MIN_COLLECTION_WINDOW = 8;
-    static final int MIN_SHARED_WINDOW = 32;
+    static final int MIN_CLASS_LIMIT = 16;
+    static final int MIN_SHARED_LIMIT = 48;
 
-    /** One full {@code /v1/batch} request. */
-    private static final int COLLECTION_BURST_SIZE = 256;
+    /** A read that is refused after a shorter wait had little time, and proves no overload. */
+    private static final long MIN_OVERLOAD_WAIT_NANOS = Duration.ofMillis(450).toNanos();
 
-    /** A read that is refused after a shorter wait had a short timeout, and proves no overload. */
-    private static final long MIN_OVERLOAD_WAIT_NANOS = 10 * QueueDelay.TARGET_NANOS;
+    /** Running and waiting reads. A class may have as many as remain free. */
+    private static final int MAX_READ_COUNT = 12_288;
 
-    /** Running and waiting reads. A collection may have as many as remain free. */
-    private static final int MAX_READ_COUNT = 6_144;
-
+    /** A class is forgotten after this long without a read, and its writes are limited for this long after a refusal. */
     private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private final Map<Long, CollectionReads> collections = new HashMap<>();
+    private final LongSupplier networkNanos;
+    private final ReadGroup allReads;
+    private final Map<ReadClass, ClassReads> classes = new HashMap<>();
 
-    /** The collections with a waiting read and room in their own window. Slow reads run longer, so the order is fair by cost. */
-    private final NavigableSet<CollectionReads> readyCollections =
-            new TreeSet<>(Comparator.<CollectionReads>comparingInt(reads -> reads.window.readCount)
-                    .thenComparing(reads -> reads.recent.isEmpty())
-                    .thenComparingLong(reads -> reads.sequenceNumber));
+    /** The classes that wait only for the shared limit. Slow reads run longer, so the order is fair by cost. */
+    private final NavigableSet<ClassReads> readyClasses =
+            new TreeSet<>(Comparator.<ClassReads>comparingInt(reads -> reads.runningCount)
+                    .thenComparingLong(reads -> reads.waiting.getFirst().sequenceNumber));
 
-    /** The same collections without the priority of recent reads, for a transient backlog of the shared window. */
-    private final NavigableSet<CollectionReads> readyCollectionsByAge =
-            new TreeSet<>(Comparator.<CollectionReads>comparingInt(reads -> reads.window.readCount)
-                    .thenComparingLong(reads -> reads.sequenceNumber));
-
-    private final CongestionWindow sharedWindow;
-    private int waitingCount;
-    private int runningCollectionCount;
+    private int runningClassCount;
     private long nextSequenceNumber;
     private long lastSweepNanos;
-    private volatile long congestionEndNanos;
 
-    /** Change it only while it is not in {@link #readyCollections}. */
-    private static final class CollectionReads {
-        final CongestionWindow window;
-        final SequencedSet<ReadTicket> recent = new LinkedHashSet<>();
-        final SequencedSet<ReadTicket> deferred = new LinkedHashSet<>();
-        /** That of the read that starts next. */
-        long sequenceNumber;
-
+    /** Its counts and reads change only while it is not in {@link #readyClasses}. */
+    private static final class ClassReads extends ReadGroup {
+        final SequencedSet<ReadTicket> waiting = new LinkedHashSet<>();
         long lastReadNanos;
 
-        CollectionReads(long nowNanos) {
-            window = new CongestionWindow(
-                    MIN_COLLECTION_WINDOW, COLLECTION_BURST_SIZE, QueueDelay.TARGET_NANOS / 2, nowNanos);
-        }
-
-        int countWaitingReads() {
-            return recent.size() + deferred.size();
-        }
-
-        /** Only in an overload do the reads that can still be on time go before older ones. */
-        SequencedSet<ReadTicket> selectNextReads() {
-            boolean isDeferredFirst = !deferred.isEmpty() && window.isBacklogTransient();
-            return isDeferredFirst || recent.isEmpty() ? deferred : recent;
+        ClassReads(long nowNanos) {
+            super(MIN_CLASS_LIMIT, nowNanos);
         }
     }
 
@@ -84,245 +57,209 @@ final class ReadQueue {
         UNLIMITED,
         /** The caller must call {@link ReadQueue#finishWrite}. */
         STARTED,
-        /** The caller offers the write again later. */
-        DEFERRED,
         REFUSED
     }
 
-    ReadQueue(long nowNanos) {
-        // Its delay is a sum over a read's rounds.
-        sharedWindow =
-                new CongestionWindow(MIN_SHARED_WINDOW, CongestionWindow.MAX_SIZE, QueueDelay.TARGET_NANOS, nowNanos);
-        congestionEndNanos = nowNanos;
+    /** @param networkNanos returns the time that a read spends in the network */
+    ReadQueue(LongSupplier networkNanos, long nowNanos) {
+        this.networkNanos = networkNanos;
+        allReads = new ReadGroup(MIN_SHARED_LIMIT, nowNanos);
         lastSweepNanos = nowNanos;
     }
 
     int getRunningCount() {
-        return sharedWindow.readCount;
+        return allReads.runningCount;
     }
 
     int getWaitingCount() {
-        return waitingCount;
+        return allReads.waitingCount;
     }
 
-    /** Returns the size of the smallest window. */
+    /** Returns the lowest limit for which a read waits, or else the shared limit. */
     int findLowestLimit() {
-        return collections.values().stream()
-                .mapToInt(reads -> reads.window.getSize())
-                .reduce(sharedWindow.getSize(), Math::min);
-    }
-
-    /** Returns false if no request has lately been deferred or refused. Thread-safe. */
-    boolean isCongested(long nowNanos) {
-        return nowNanos - congestionEndNanos < 0;
+        return classes.values().stream()
+                .filter(reads -> reads.waitingCount > 0)
+                .mapToInt(reads -> reads.limit.getSize())
+                .reduce(allReads.limit.getSize(), Math::min);
     }
 
     /** Starts, queues or refuses the read. */
     void offerRead(ReadTicket ticket, long nowNanos) {
-        CollectionReads reads = collections.computeIfAbsent(ticket.collectionId, _ -> new CollectionReads(nowNanos));
-        removeReadyCollection(reads);
+        ClassReads reads = classes.computeIfAbsent(ticket.readClass, _ -> new ClassReads(nowNanos));
         reads.lastReadNanos = nowNanos;
-        removeIdleCollections(nowNanos);
-        reads.window.expireLimit(nowNanos);
-        sharedWindow.expireLimit(nowNanos);
-        int freeCount = MAX_READ_COUNT - sharedWindow.readCount - waitingCount;
-        if (reads.window.readCount + reads.countWaitingReads() >= freeCount) {
-            shedRead(reads, ticket, nowNanos);
-        } else if (!reads.window.isFull() && (!sharedWindow.isFull() || hasReservedSlot(reads))) {
-            startRead(reads, ticket);
-        } else if (isShedding(reads, nowNanos)
-                && reads.recent.size() > reads.window.readCount / 2
-                && !isBelowShare(reads)) {
-            // It would be refused after its wait.
-            shedRead(reads, ticket, nowNanos);
+        removeIdleClasses(nowNanos);
+        reads.limit.recordArrival(networkNanos.getAsLong(), nowNanos);
+        allReads.limit.recordArrival(networkNanos.getAsLong(), nowNanos);
+        startWaitingReads(reads, nowNanos);
+        if (reads.runningCount + reads.waitingCount >= MAX_READ_COUNT - allReads.runningCount - allReads.waitingCount) {
+            ticket.state = State.REFUSED;
+            recordRefusal(reads, nowNanos);
+        } else if (hasRoom(reads)) {
+            startRead(reads, ticket, nowNanos);
         } else {
-            ticket.sequenceNumber = ++nextSequenceNumber;
-            reads.recent.add(ticket);
-            waitingCount++;
+            queueRead(reads, ticket, nowNanos);
         }
-        updateCollection(reads);
-        startWaitingReads();
     }
 
-    /** Defers or refuses a read that still waits at its {@link ReadTicket#getReviewNanos}. */
-    void reviewRead(ReadTicket ticket, long nowNanos) {
+    private void queueRead(ClassReads reads, ReadTicket ticket, long nowNanos) {
+        ReadGroup bottleneck = findBottleneck(reads);
+        if (bottleneck.hasExcessBacklog(ticket.deadline.getTimeoutNanos() / 2, nowNanos)
+                && ticket.maxWaitNanos >= MIN_OVERLOAD_WAIT_NANOS) {
+            recordRefusal(reads, nowNanos);
+        }
+        boolean isShedding = bottleneck.isShedding(nowNanos);
+        ticket.timeoutNanos = ticket.computeTimeoutNanos(isShedding);
+        ticket.sequenceNumber = ++nextSequenceNumber;
+        detachClass(reads);
+        reads.waiting.add(ticket);
+        reads.addWaitingRead(nowNanos);
+        allReads.addWaitingRead(nowNanos);
+        attachClass(reads);
+    }
+
+    /** Refuses a read that still waits at its {@link ReadTicket#timeoutNanos}, or extends that time if the shedding has ended. */
+    void checkTimeout(ReadTicket ticket, long nowNanos) {
         if (!ticket.isWaiting()) {
             return;
         }
-        CollectionReads reads = detachCollection(ticket.collectionId);
-        boolean wasRecent = reads.recent.remove(ticket);
-        boolean isShedding = isShedding(reads, nowNanos);
-        if (wasRecent && !isShedding) {
-            ticket.state = State.DEFERRED;
-            reads.deferred.add(ticket);
-            addDeferredCount(reads, 1);
-            recordAdmission(reads, /* isPrompt= */ false);
-            congestionEndNanos = nowNanos + IDLE_TIMEOUT_NANOS;
-        } else {
-            addDeferredCount(reads, reads.deferred.remove(ticket) ? -1 : 0);
-            waitingCount--;
-            ticket.state = State.REFUSED;
-            if (isShedding || ticket.expiryNanos - ticket.deferralNanos >= MIN_OVERLOAD_WAIT_NANOS) {
-                shedRead(reads, ticket, nowNanos);
-            }
+        ClassReads reads = getReads(ticket.readClass);
+        boolean isShedding = findBottleneck(reads).isShedding(nowNanos);
+        long timeoutNanos = ticket.computeTimeoutNanos(isShedding);
+        if (timeoutNanos - ticket.timeoutNanos > 0) {
+            ticket.timeoutNanos = timeoutNanos;
+            return;
         }
-        updateCollection(reads);
+        refuseWaitingRead(reads, ticket);
+        if (isShedding || ticket.maxWaitNanos >= MIN_OVERLOAD_WAIT_NANOS) {
+            recordRefusal(reads, nowNanos);
+        }
     }
 
-    /** Ends a running read, and starts the waiting ones that now fit. */
-    void finishRead(ReadTicket ticket, ReadDelays delays, long nowNanos) {
+    /** Ends a running read, and starts the waiting ones that now fit. A read that missed its deadline is no completion. */
+    void finishRead(ReadTicket ticket, long nowNanos) {
         if (ticket.state != State.RUNNING) {
             return;
         }
         ticket.state = State.FINISHED;
-        CollectionReads reads = detachCollection(ticket.collectionId);
-        reads.window.recordDelay(delays.getCollectionNanos(), nowNanos);
-        sharedWindow.recordDelay(delays.getSharedNanos(), nowNanos);
-        if (--reads.window.readCount == 0) {
-            runningCollectionCount--;
+        ClassReads reads = getReads(ticket.readClass);
+        if (nowNanos - ticket.deadline.getExpiryNanos() < 0) {
+            reads.limit.recordCompletion(nowNanos - ticket.startNanos, nowNanos);
+            allReads.limit.recordCompletion(nowNanos - ticket.startNanos, nowNanos);
         }
-        sharedWindow.readCount--;
-        updateCollection(reads);
-        startWaitingReads();
-        while (reads.countWaitingReads() > 0 && hasReservedSlot(reads)) {
-            startNextRead(reads);
-        }
+        detachClass(reads);
+        runningClassCount -= --reads.runningCount == 0 ? 1 : 0;
+        allReads.runningCount--;
+        startWaitingReads(reads, nowNanos);
     }
 
-    /**
-     * Returns true if another read keeps the collection within its minimum window and an equal share of the shared one. Other
-     * collections' reads can overfill that for seconds after it shrinks, because they keep their permits while they wait for memory.
-     */
-    private boolean hasReservedSlot(CollectionReads reads) {
-        int readCount = reads.window.readCount;
-        int collectionCount = runningCollectionCount + (readCount == 0 ? 1 : 0);
-        return readCount < MIN_COLLECTION_WINDOW && (readCount + 1) * collectionCount <= sharedWindow.getSize();
-    }
-
-    private void startWaitingReads() {
-        while (!sharedWindow.isFull() && !readyCollections.isEmpty()) {
-            startNextRead((sharedWindow.isBacklogTransient() ? readyCollectionsByAge : readyCollections).getFirst());
-        }
-    }
-
-    private void startNextRead(CollectionReads reads) {
-        removeReadyCollection(reads);
-        ReadTicket started = reads.selectNextReads().removeFirst();
-        waitingCount--;
-        addDeferredCount(reads, started.state == State.DEFERRED ? -1 : 0);
-        startRead(reads, started);
-        updateCollection(reads);
-        started.stateListener.run();
-    }
-
-    /**
-     * Readers apply writes before they search, so unlimited writes would take the capacity that the refused reads leave. Writes
-     * over the limit wait while the collection has a backlog of reads, and are refused once its reads are.
-     */
-    WriteDecision offerWrite(long collectionId, boolean wasDeferred, long nowNanos) {
-        CollectionReads reads = collections.get(collectionId);
-        if (reads == null
-                || !(reads.window.isShedding(nowNanos)
-                        || reads.deferred.size() > Math.min(reads.window.getSize(), sharedWindow.getSize()))) {
+    /** Readers apply writes before they search, so unlimited writes would take the capacity that the refused reads leave. */
+    WriteDecision offerWrite(long collectionId, long nowNanos) {
+        ClassReads reads = classes.get(new ReadClass(collectionId, /* isExpensive= */ false));
+        if (reads == null || nowNanos - reads.lastRefusalNanos >= IDLE_TIMEOUT_NANOS) {
             return WriteDecision.UNLIMITED;
         }
-        if (!wasDeferred && reads.window.hasRoomForWrite(nowNanos) && sharedWindow.hasRoomForWrite(nowNanos)) {
-            reads.window.writeCount++;
-            sharedWindow.writeCount++;
-            return WriteDecision.STARTED;
+        if (!reads.hasRoomForWrite() || !allReads.hasRoomForWrite()) {
+            return WriteDecision.REFUSED;
         }
-        if (!reads.window.isShedding(nowNanos)) {
-            return WriteDecision.DEFERRED;
-        }
-        recordRefusal(reads.window, nowNanos);
-        return WriteDecision.REFUSED;
+        reads.writeCount++;
+        allReads.writeCount++;
+        return WriteDecision.STARTED;
     }
 
     void finishWrite(long collectionId) {
-        CollectionReads reads = detachCollection(collectionId);
-        reads.window.writeCount--;
-        sharedWindow.writeCount--;
-        updateCollection(reads);
+        getReads(new ReadClass(collectionId, /* isExpensive= */ false)).writeCount--;
+        allReads.writeCount--;
     }
 
-    private boolean isShedding(CollectionReads reads, long nowNanos) {
-        return reads.window.isShedding(nowNanos) || sharedWindow.isShedding(nowNanos);
+    /** The equal share protects a class from others whose reads are blocked, and so overfill the shared limit. */
+    private boolean hasRoom(ClassReads reads) {
+        int classCount = runningClassCount + (reads.runningCount == 0 ? 1 : 0);
+        return !reads.isFull()
+                && (!allReads.isFull() || (reads.runningCount + 1) * classCount <= allReads.limit.getSize());
     }
 
-    /** Returns true if the collection has fewer reads than the running collections' mean, so its next read goes before theirs. */
-    private boolean isBelowShare(CollectionReads reads) {
-        int readCount = reads.window.readCount + reads.recent.size();
-        return !reads.window.isFull() && readCount * runningCollectionCount < sharedWindow.readCount;
+    private ReadGroup findBottleneck(ClassReads reads) {
+        return reads.isFull() ? reads : allReads;
     }
 
-    private void startRead(CollectionReads reads, ReadTicket ticket) {
-        if (reads.window.readCount++ == 0) {
-            runningCollectionCount++;
+    private void startWaitingReads(ClassReads changed, long nowNanos) {
+        detachClass(changed);
+        attachClass(changed);
+        while (!readyClasses.isEmpty() && hasRoom(readyClasses.getFirst())) {
+            ClassReads reads = readyClasses.getFirst();
+            // Some of the waiting reads will be refused anyway, and the newest has the lowest latency.
+            ReadTicket ticket = reads.isShedding(nowNanos) ? reads.waiting.getLast() : reads.waiting.getFirst();
+            removeWaitingRead(reads, ticket);
+            startRead(reads, ticket, nowNanos);
+            attachClass(reads);
+            ticket.stateListener.run();
         }
-        sharedWindow.readCount++;
-        recordAdmission(reads, /* isPrompt= */ true);
+    }
+
+    private void startRead(ClassReads reads, ReadTicket ticket, long nowNanos) {
+        runningClassCount += reads.runningCount++ == 0 ? 1 : 0;
+        allReads.runningCount++;
+        ticket.startNanos = nowNanos;
         ticket.state = State.RUNNING;
     }
 
-    private void addDeferredCount(CollectionReads reads, int change) {
-        reads.window.addDeferredCount(change);
-        sharedWindow.addDeferredCount(change);
+    /** Starts or continues the shedding. Its start refuses the backlog, which would be answered late in place of newer reads. */
+    private void recordRefusal(ClassReads reads, long nowNanos) {
+        ReadGroup bottleneck = findBottleneck(reads);
+        if (!bottleneck.isShedding(nowNanos)) {
+            for (ClassReads affected : reads.isFull() ? List.of(reads) : List.copyOf(readyClasses)) {
+                List.copyOf(affected.waiting).stream()
+                        .filter(ticket -> nowNanos - ticket.computeTimeoutNanos(/* isShedding= */ true) >= 0)
+                        .forEach(ticket -> refuseWaitingRead(affected, ticket));
+                affected.waiting.forEach(ReadQueue::shortenWait);
+            }
+        }
+        bottleneck.lastRefusalNanos = nowNanos;
+        reads.lastRefusalNanos = nowNanos;
     }
 
-    private void recordAdmission(CollectionReads reads, boolean isPrompt) {
-        reads.window.recordAdmission(isPrompt);
-        sharedWindow.recordAdmission(isPrompt);
+    private static void shortenWait(ReadTicket ticket) {
+        ticket.timeoutNanos = ticket.computeTimeoutNanos(/* isShedding= */ true);
+        ticket.stateListener.run();
     }
 
-    private void shedRead(CollectionReads reads, ReadTicket ticket, long nowNanos) {
+    private void refuseWaitingRead(ClassReads reads, ReadTicket ticket) {
+        removeWaitingRead(reads, ticket);
+        attachClass(reads);
         ticket.state = State.REFUSED;
-        recordAdmission(reads, /* isPrompt= */ false);
-        recordRefusal(reads.window, nowNanos);
-        if (sharedWindow.isFull() && !reads.window.isFull()) {
-            recordRefusal(sharedWindow, nowNanos);
-        }
-        // Each of these would be answered late, in place of a read that can be on time.
-        while (!reads.deferred.isEmpty()) {
-            ReadTicket deferred = reads.deferred.removeFirst();
-            waitingCount--;
-            addDeferredCount(reads, -1);
-            deferred.state = State.REFUSED;
-            deferred.stateListener.run();
-        }
+        ticket.stateListener.run();
     }
 
-    private void recordRefusal(CongestionWindow window, long nowNanos) {
-        window.recordRefusal(nowNanos);
-        congestionEndNanos = window.getSheddingEndNanos();
+    /** Leaves the class detached. */
+    private void removeWaitingRead(ClassReads reads, ReadTicket ticket) {
+        detachClass(reads);
+        reads.waiting.remove(ticket);
+        reads.waitingCount--;
+        allReads.waitingCount--;
     }
 
-    private void removeIdleCollections(long nowNanos) {
+    private void removeIdleClasses(long nowNanos) {
         if (nowNanos - lastSweepNanos >= IDLE_TIMEOUT_NANOS) {
             lastSweepNanos = nowNanos;
-            collections
-                    .values()
+            classes.values()
                     .removeIf(reads -> nowNanos - reads.lastReadNanos >= IDLE_TIMEOUT_NANOS
-                            && reads.countWaitingReads() + reads.window.readCount + reads.window.writeCount == 0);
+                            && reads.waitingCount + reads.runningCount + reads.writeCount == 0);
         }
     }
 
-    /** The caller passes the result to {@link #updateCollection}. */
-    private CollectionReads detachCollection(long collectionId) {
-        CollectionReads reads = Objects.requireNonNull(collections.get(collectionId));
-        removeReadyCollection(reads);
-        return reads;
+    private ClassReads getReads(ReadClass readClass) {
+        return Objects.requireNonNull(classes.get(readClass));
     }
 
-    private void removeReadyCollection(CollectionReads reads) {
-        readyCollections.remove(reads);
-        readyCollectionsByAge.remove(reads);
+    private void detachClass(ClassReads reads) {
+        if (reads.waitingCount > 0) {
+            readyClasses.remove(reads);
+        }
     }
 
-    private void updateCollection(CollectionReads reads) {
-        if (reads.countWaitingReads() > 0 && !reads.window.isFull()) {
-            reads.sequenceNumber = reads.selectNextReads().getFirst().sequenceNumber;
-            readyCollections.add(reads);
-            readyCollectionsByAge.add(reads);
+    private void attachClass(ClassReads reads) {
+        if (reads.waitingCount > 0 && !reads.isFull()) {
+            readyClasses.add(reads);
         }
     }
 }

@@ -2,49 +2,52 @@ package io.tidemark.broker.admission;
 
 import io.tidemark.query.Deadline;
 
-/** One read's entry in a {@link ReadQueue}, which alone changes its state. */
+/** One read's entry in a {@link ReadQueue}, which alone changes it: from waiting to refused, or to running and then finished. */
 final class ReadTicket {
-    /** The wait under overload is 20 ms with the default timeout. */
-    private static final int OVERLOAD_TIMEOUT_DIVISOR = 50;
+    /** The wait during shedding is 20 ms with the default timeout. */
+    private static final int SHEDDING_TIMEOUT_DIVISOR = 50;
 
     enum State {
-        RECENT,
-        /** Has waited longer than it would under overload. Recent reads go first unless the backlog is transient. */
-        DEFERRED,
+        WAITING,
         RUNNING,
         REFUSED,
         FINISHED
     }
 
-    final long collectionId;
-    final long deferralNanos;
+    final ReadClass readClass;
+    final Deadline deadline;
+    final long offerNanos;
 
     /** Leaves the read half of its remaining time to run. */
-    final long expiryNanos;
+    final long maxWaitNanos;
 
-    /** Called under the queue's lock when another request starts or refuses this waiting read. */
+    /** Called under the queue's lock when the state or the timeout of a waiting read has changed. */
     final Runnable stateListener;
 
-    volatile State state = State.RECENT;
+    volatile State state = State.WAITING;
+
+    /** When a waiting read must be passed to {@link ReadQueue#checkTimeout}. */
+    volatile long timeoutNanos;
+
+    long startNanos;
 
     /** The order of arrival among the reads that had to wait. */
     long sequenceNumber;
 
-    ReadTicket(long collectionId, Deadline deadline, long nowNanos, Runnable stateListener) {
-        this.collectionId = collectionId;
+    ReadTicket(ReadClass readClass, Deadline deadline, long nowNanos, Runnable stateListener) {
+        this.readClass = readClass;
+        this.deadline = deadline;
         this.stateListener = stateListener;
-        long maxWaitNanos = (deadline.getExpiryNanos() - nowNanos) / 2;
-        deferralNanos = nowNanos + Math.min(maxWaitNanos, deadline.getTimeoutNanos() / OVERLOAD_TIMEOUT_DIVISOR);
-        expiryNanos = nowNanos + maxWaitNanos;
+        offerNanos = nowNanos;
+        maxWaitNanos = (deadline.getExpiryNanos() - nowNanos) / 2;
+    }
+
+    long computeTimeoutNanos(boolean isShedding) {
+        return offerNanos
+                + Math.min(maxWaitNanos, deadline.getTimeoutNanos() / (isShedding ? SHEDDING_TIMEOUT_DIVISOR : 1));
     }
 
     boolean isWaiting() {
-        State current = state;
-        return current == State.RECENT || current == State.DEFERRED;
-    }
-
-    /** Returns when a waiting read must be passed to {@link ReadQueue#reviewRead}. */
-    long getReviewNanos() {
-        return state == State.RECENT ? deferralNanos : expiryNanos;
+        return state == State.WAITING;
     }
 }

@@ -39,9 +39,14 @@ record CollectionScanner(ReadOpener opener, CursorCodec codec) {
             Cursor cursor = codec.decodeCursor(request.cursor());
             cursor.checkRequest(digest, request.snapshot());
             return opener.readAtCursor(
-                    name, cursor, LANES, deadline, read -> readPage(read, request, cursor, deadline, memory));
+                    name,
+                    cursor,
+                    LANES,
+                    /* isExpensive= */ true,
+                    deadline,
+                    read -> readPage(read, request, cursor, deadline, memory));
         }
-        try (SnapshotRead read = opener.openRead(name, request.snapshot(), LANES, deadline)) {
+        try (SnapshotRead read = opener.openRead(name, request.snapshot(), LANES, /* isExpensive= */ true, deadline)) {
             return readPage(read, request, Cursor.createStart(read, 0, Long.MAX_VALUE, digest), deadline, memory);
         }
     }

@@ -34,6 +34,7 @@ public final class DocumentService {
                     name,
                     request.snapshot(),
                     LANES,
+                    /* isExpensive= */ false,
                     deadline,
                     collection -> listPartitions(collection, request.ids()))) {
                 return new Documents(
@@ -55,8 +56,13 @@ public final class DocumentService {
             Deadline deadline,
             Consumer<StoredDocument> visitor) {
         return opener.retryAfterDrop(name, deadline, () -> {
-            try (SnapshotRead read =
-                    opener.openRead(name, snapshot, LANES, deadline, collection -> listPartitions(collection, ids))) {
+            try (SnapshotRead read = opener.openRead(
+                    name,
+                    snapshot,
+                    LANES,
+                    /* isExpensive= */ false,
+                    deadline,
+                    collection -> listPartitions(collection, ids))) {
                 read.createFetcher(FieldSelection.ATTRIBUTES).visitDocuments(ids, visitor);
                 return read.getSnapshotTs();
             }
@@ -69,7 +75,7 @@ public final class DocumentService {
 
     public DocumentCount countDocuments(String name, SnapshotRequest snapshot, Deadline deadline) {
         return opener.retryAfterDrop(name, deadline, () -> {
-            try (SnapshotRead read = opener.openRead(name, snapshot, LANES, deadline)) {
+            try (SnapshotRead read = opener.openRead(name, snapshot, LANES, /* isExpensive= */ false, deadline)) {
                 long documentCount =
                         read.computeStatistics(TextFields.ALL_FIELDS).getDocumentCount();
                 return new DocumentCount(read.getCollection(), read.getSnapshotTs(), documentCount);

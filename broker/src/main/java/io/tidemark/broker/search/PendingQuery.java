@@ -47,11 +47,6 @@ final class PendingQuery {
     ReaderResponse awaitResult() {
         ReaderResponse result = ResultMerger.mergeResults(parts.join());
         read.getStageListener().recordDuration(getStage(), arrivalNanos - startNanos);
-        read.getDelays().recordResponse(result);
-        if (hasFailed(result, ErrorCode.OVERLOADED) || hasFailed(result, ErrorCode.DEADLINE_EXCEEDED)) {
-            // A query that never left a reader's queue reports no delay.
-            read.getDelays().recordCollectionDelay(arrivalNanos - startNanos);
-        }
         if (hasFailed(result, ErrorCode.PAYLOAD_TOO_LARGE)) {
             result = awaitLargeResult();
         }
@@ -93,9 +88,10 @@ final class PendingQuery {
     private ReaderResponse awaitLargeResult() {
         awaitConcurrentQueries();
         read.allowLargeResponses();
-        // This value also tells the reader not to queue the call behind the collection's newer ones.
-        ReaderRequest unlimited =
-                request.toBuilder().setMaxResponseBytes(Integer.MAX_VALUE).build();
+        ReaderRequest unlimited = request.toBuilder()
+                .clearMaxResponseBytes()
+                .setHasMemoryPermit(true)
+                .build();
         while (true) {
             ReaderResponse result =
                     ResultMerger.mergeResults(submitQuery(unlimited).join());

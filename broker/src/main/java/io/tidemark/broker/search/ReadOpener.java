@@ -9,6 +9,7 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.broker.admission.AdmissionController;
 import io.tidemark.broker.admission.AdmissionController.Permit;
+import io.tidemark.broker.admission.ReadClass;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.snapshot.SnapshotRequest;
 import io.tidemark.broker.snapshot.SnapshotSelector;
@@ -84,14 +85,16 @@ public final class ReadOpener {
     }
 
     /** Opens a read of all of the collection's partitions. */
-    SnapshotRead openRead(String name, SnapshotRequest snapshot, List<Lane> lanes, Deadline deadline) {
-        return openRead(name, snapshot, lanes, deadline, this::listPartitions);
+    SnapshotRead openRead(
+            String name, SnapshotRequest snapshot, List<Lane> lanes, boolean isExpensive, Deadline deadline) {
+        return openRead(name, snapshot, lanes, isExpensive, deadline, this::listPartitions);
     }
 
     SnapshotRead openRead(
             String name,
             SnapshotRequest snapshot,
             List<Lane> lanes,
+            boolean isExpensive,
             Deadline deadline,
             Function<Collection, BitSet> partitionSelector) {
         while (true) {
@@ -117,7 +120,7 @@ public final class ReadOpener {
             }
             long selectedNanos = System.nanoTime();
             context.stages().recordDuration(Stage.SNAPSHOT, selectedNanos - startNanos);
-            Permit permit = acquirePermit(collection.getId(), partitions, deadline);
+            Permit permit = acquirePermit(new ReadClass(collection.getId(), isExpensive), partitions, deadline);
             context.stages().recordDuration(Stage.ADMISSION, System.nanoTime() - selectedNanos);
             return new SnapshotRead(
                     context,
@@ -130,9 +133,9 @@ public final class ReadOpener {
         }
     }
 
-    private Permit acquirePermit(long collectionId, BitSet partitions, Deadline deadline) {
+    private Permit acquirePermit(ReadClass readClass, BitSet partitions, Deadline deadline) {
         try {
-            return admission.acquirePermit(collectionId, deadline);
+            return admission.acquirePermit(readClass, deadline);
         } catch (TidemarkException e) {
             throw outages.addOutages(e, partitions, deadline);
         }
@@ -140,8 +143,14 @@ public final class ReadOpener {
 
     /** Runs {@code reader} at a cursor's snapshot, and reports the loss of that snapshot as the cursor's expiry. */
     <T> T readAtCursor(
-            String name, Cursor cursor, List<Lane> lanes, Deadline deadline, Function<SnapshotRead, T> reader) {
-        try (SnapshotRead read = openRead(name, SnapshotRequest.createExact(cursor.snapshotTs()), lanes, deadline)) {
+            String name,
+            Cursor cursor,
+            List<Lane> lanes,
+            boolean isExpensive,
+            Deadline deadline,
+            Function<SnapshotRead, T> reader) {
+        try (SnapshotRead read =
+                openRead(name, SnapshotRequest.createExact(cursor.snapshotTs()), lanes, isExpensive, deadline)) {
             if (read.getCollection().getId() != cursor.collectionId()) {
                 throw Cursor.createExpiryFailure("collection '" + name + "' was dropped and created again");
             }

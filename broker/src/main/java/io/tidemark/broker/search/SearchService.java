@@ -45,14 +45,28 @@ public final class SearchService {
                 throw Cursor.createExpiryFailure("its cursor_ttl_ms or snapshot_retention has passed");
             }
             return opener.readAtCursor(
-                    name, cursor, lanes, deadline, read -> readPage(read, request, cursor, deadline, memory, timer));
+                    name,
+                    cursor,
+                    lanes,
+                    isExpensive(request),
+                    deadline,
+                    read -> readPage(read, request, cursor, deadline, memory, timer));
         }
-        try (SnapshotRead read = opener.openRead(name, request.snapshot(), lanes, deadline)) {
+        try (SnapshotRead read = opener.openRead(name, request.snapshot(), lanes, isExpensive(request), deadline)) {
             long expiresTs =
                     freshness.estimateRunningMicros() + TimeUnit.MILLISECONDS.toMicros(getCursorTtlMs(request));
             Cursor start = Cursor.createStart(read, view.getLatestCut().getManifestVersion(), expiresTs, queryDigest);
             return readPage(read, request, start, deadline, memory, timer);
         }
+    }
+
+    /** Returns true if the readers must visit all rows or all matches. */
+    private static boolean isExpensive(SearchRequest request) {
+        Aggregation aggregation = request.response().aggregation();
+        return request.exact()
+                || request.sort() != null
+                || aggregation.countsMatches()
+                || !aggregation.facetFields().isEmpty();
     }
 
     private SearchPage readPage(

@@ -14,7 +14,6 @@ import io.tidemark.api.proto.StatisticsRequest;
 import io.tidemark.broker.admission.AdmissionController.Permit;
 import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
-import io.tidemark.broker.admission.ReadDelays;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.route.OutageDiagnosis;
@@ -138,10 +137,6 @@ final class SnapshotRead implements AutoCloseable {
         resultReservations.forEach(ResultReservation::releaseBytes);
         resultReservations.clear();
         startedQueries.clear();
-    }
-
-    ReadDelays getDelays() {
-        return permit.getDelays();
     }
 
     SearchRequest bindRequest(SearchRequest request) {

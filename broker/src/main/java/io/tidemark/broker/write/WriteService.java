@@ -59,7 +59,7 @@ public final class WriteService {
                 // The patches were checked against the documents of the predecessor.
                 throw new PatchConflictException();
             }
-            try (var _ = admission.admitWrite(collection.getId(), deadline)) {
+            try (var _ = admission.admitWrite(collection.getId())) {
                 return commitRecord(createRecord(collection, request, check), check.patchedRowBytes(), deadline);
             } catch (TidemarkException e) {
                 // A record that is sequenced after a drop or a publication is void. Another collection may have the

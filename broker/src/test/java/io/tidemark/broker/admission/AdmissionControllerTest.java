@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.broker.admission.AdmissionController.Permit;
 import io.tidemark.query.Deadline;
-import io.tidemark.query.QueueDelay;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -14,29 +13,26 @@ import org.junit.jupiter.api.Test;
 class AdmissionControllerTest {
     @Test
     void blocksAtTheLimitAndRefusesBeforeTheTimeout() {
-        AdmissionController admission = new AdmissionController();
-        List<Permit> permits = Stream.generate(() -> admission.acquirePermit(1, Deadline.startNow(1)))
-                .limit(2)
+        AdmissionController admission = new AdmissionController(() -> 0);
+        ReadClass readClass = new ReadClass(1, true);
+        List<Permit> permits = Stream.generate(() -> admission.acquirePermit(readClass, Deadline.startNow(1)))
+                .limit(ReadQueue.MIN_CLASS_LIMIT)
                 .toList();
-        permits.getFirst().getDelays().recordCollectionDelay(10 * QueueDelay.TARGET_NANOS);
-        permits.getFirst().close();
-        assertThat(admission.getLimit()).isEqualTo(ReadQueue.MIN_COLLECTION_WINDOW);
-        while (admission.getRunningCount() < admission.getLimit()) {
-            admission.acquirePermit(1, Deadline.startNow(1));
-        }
 
-        assertThatThrownBy(() -> admission.acquirePermit(1, Deadline.startNow(5)))
+        assertThatThrownBy(() -> admission.acquirePermit(readClass, Deadline.startNow(5)))
                 .hasMessageContaining("at capacity");
-        admission.acquirePermit(2, Deadline.startNow(1)).close();
+        admission.acquirePermit(new ReadClass(1, false), Deadline.startNow(1)).close();
+        admission.acquirePermit(new ReadClass(2, true), Deadline.startNow(1)).close();
 
         CompletableFuture<Permit> queued = CompletableFuture.supplyAsync(
-                () -> admission.acquirePermit(1, Deadline.startNow(600_000)), Thread::startVirtualThread);
+                () -> admission.acquirePermit(readClass, Deadline.startNow(600_000)), Thread::startVirtualThread);
         while (admission.getWaitingCount() == 0) {
             assertThat(queued).isNotDone();
             Thread.onSpinWait();
         }
+        assertThat(admission.getLimit()).isEqualTo(ReadQueue.MIN_CLASS_LIMIT);
         permits.forEach(Permit::close);
         queued.join().close();
-        assertThat(admission.getRunningCount()).isEqualTo(ReadQueue.MIN_COLLECTION_WINDOW - 1);
+        assertThat(admission.getRunningCount()).isZero();
     }
 }

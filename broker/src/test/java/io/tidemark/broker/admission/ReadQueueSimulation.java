@@ -1,9 +1,6 @@
 package io.tidemark.broker.admission;
 
-import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.Deadline;
-import io.tidemark.query.QueueDelay;
-import io.tidemark.query.merge.ResultMerger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,19 +23,18 @@ final class ReadQueueSimulation {
 
     /** A reader, or one collection's fair share of it. */
     static final class SimulatedServer {
-        final QueueDelay delay = new QueueDelay(0);
+
         int readsPerSecond;
         long roundTripNanos = 2 * MS;
         long busyUntilNanos;
-        boolean reportsSharedDelay;
 
         /** If positive, the server runs all waiting reads as one batch, which takes this much additional time. */
         long batchOverheadNanos;
 
         private final List<SimulatedRead> nextBatch = new ArrayList<>();
 
-        /** The results of the other readers that each read needs. */
-        List<ReaderResponse> otherResults = List.of();
+        /** The time that each read waits for the slowest of its other readers, which the network's round trip does not include. */
+        long stallNanos;
 
         SimulatedServer(int readsPerSecond) {
             this.readsPerSecond = readsPerSecond;
@@ -94,7 +90,6 @@ final class ReadQueueSimulation {
         private final List<Outcome> outcomes;
         private final long arrivalNanos = nowNanos;
         private final ReadTicket ticket;
-        private long sentNanos;
 
         SimulatedRead(ReadQueue queue, SimulatedServer server, long collectionId, List<Outcome> outcomes) {
             this(queue, server, collectionId, outcomes, nowNanos);
@@ -105,7 +100,8 @@ final class ReadQueueSimulation {
             this.queue = queue;
             this.server = server;
             this.outcomes = outcomes;
-            ticket = new ReadTicket(collectionId, new Deadline(nowNanos, 1_000), offerNanos, this::handleState);
+            ticket = new ReadTicket(
+                    new ReadClass(collectionId, false), new Deadline(nowNanos, 1_000), offerNanos, this::handleState);
         }
 
         void offerRead() {
@@ -116,7 +112,7 @@ final class ReadQueueSimulation {
         private void handleState() {
             switch (ticket.state) {
                 case RUNNING -> sendRead();
-                case RECENT, DEFERRED -> scheduleEvent(ticket.getReviewNanos(), this::reviewRead);
+                case WAITING -> scheduleEvent(ticket.timeoutNanos, this::checkTimeout);
                 case REFUSED, FINISHED ->
                     outcomes.add(new Outcome(
                             (double) arrivalNanos / MS,
@@ -125,19 +121,18 @@ final class ReadQueueSimulation {
             }
         }
 
-        private void reviewRead() {
-            if (ticket.isWaiting()) {
-                queue.reviewRead(ticket, nowNanos);
-                handleState();
+        private void checkTimeout() {
+            if (nowNanos >= ticket.timeoutNanos) {
+                queue.checkTimeout(ticket, nowNanos);
             }
         }
 
         private void sendRead() {
-            sentNanos = nowNanos;
+
             long waitNanos = Math.max(0, server.busyUntilNanos - nowNanos);
             if (server.batchOverheadNanos == 0) {
                 server.busyUntilNanos = nowNanos + waitNanos + 1_000 * MS / server.readsPerSecond;
-                scheduleResponse(waitNanos);
+                scheduleResponse();
                 return;
             }
             if (server.nextBatch.isEmpty()) {
@@ -149,22 +144,13 @@ final class ReadQueueSimulation {
         private void runBatch() {
             server.busyUntilNanos =
                     nowNanos + server.batchOverheadNanos + 1_000 * MS * server.nextBatch.size() / server.readsPerSecond;
-            server.nextBatch.forEach(read -> read.scheduleResponse(nowNanos - read.sentNanos));
+            server.nextBatch.forEach(SimulatedRead::scheduleResponse);
             server.nextBatch.clear();
         }
 
-        private void scheduleResponse(long waitNanos) {
-            scheduleEvent(server.busyUntilNanos + server.roundTripNanos, () -> {
-                server.delay.recordWait(waitNanos, nowNanos);
-                int delayMs = (int) (server.delay.computeSustainedNanos(waitNanos) / MS);
-                ReadDelays delays = new ReadDelays();
-                List<ReaderResponse> parts = new ArrayList<>(server.otherResults);
-                parts.add(ReaderResponse.newBuilder()
-                        .setQueueDelayMs(delayMs)
-                        .setSharedQueueDelayMs(server.reportsSharedDelay ? delayMs : 0)
-                        .build());
-                delays.recordResponse(ResultMerger.mergeResults(parts));
-                queue.finishRead(ticket, delays, nowNanos);
+        private void scheduleResponse() {
+            scheduleEvent(server.busyUntilNanos + server.roundTripNanos + server.stallNanos, () -> {
+                queue.finishRead(ticket, nowNanos);
                 handleState();
             });
         }

@@ -4,13 +4,10 @@ import static io.tidemark.broker.admission.ReadQueueSimulation.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.math.Quantiles;
-import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.broker.admission.ReadQueue.WriteDecision;
 import io.tidemark.broker.admission.ReadQueueSimulation.Outcome;
 import io.tidemark.broker.admission.ReadQueueSimulation.SimulatedServer;
 import io.tidemark.query.Deadline;
-import io.tidemark.query.QueueDelay;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
@@ -28,7 +25,7 @@ class ReadQueueTest {
     private static final String REFUSALS_AFTER_SURGE = "refusals 5 to 10 s after the surge";
 
     private final ReadQueueSimulation simulation = new ReadQueueSimulation();
-    private final ReadQueue queue = new ReadQueue(0);
+    private final ReadQueue queue = new ReadQueue(() -> this.server.roundTripNanos, 0);
     private final SimulatedServer server = new SimulatedServer(CAPACITY);
 
     @AfterEach
@@ -69,7 +66,6 @@ class ReadQueueTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 10, 5_000})
     void halfOfTheCapacityForOneSecondRefusesNothing(int collectionCount) {
-        server.reportsSharedDelay = collectionCount > 1;
         server.readsPerSecond = 4_000;
         simulation.scheduleEvent(5_000 * MS, () -> server.readsPerSecond = 2_000);
         simulation.scheduleEvent(6_000 * MS, () -> server.readsPerSecond = 4_000);
@@ -116,7 +112,6 @@ class ReadQueueTest {
     @ParameterizedTest
     @CsvSource({"1,1.2", "1,3", "1,10", "5000,3"})
     void overloadIsRefusedQuicklyAndTheReaderStaysBusy(int collectionCount, double loadFactor) {
-        server.reportsSharedDelay = collectionCount > 1;
         List<Outcome> outcomes = simulation.addLoad(
                 queue,
                 server,
@@ -141,7 +136,6 @@ class ReadQueueTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 5_000})
     void aSurgeAfterNormalLoadMakesLessThanHalfASecondOfAnswersLate(int collectionCount) {
-        server.reportsSharedDelay = collectionCount > 1;
         LongSupplier collectionIds = () -> simulation.random.nextInt(collectionCount);
         simulation.addLoad(queue, server, collectionIds, CAPACITY * 3 / 4, 0, 5_000);
         List<Outcome> outcomes = simulation.addLoad(queue, server, collectionIds, 3 * CAPACITY, 5_000, 8_000);
@@ -158,14 +152,11 @@ class ReadQueueTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "availability/k66_shedding_sustains_itself", message = REFUSALS_AFTER_SURGE)
     void theSharedWindowStopsSheddingWhenSmallBatchesCostCapacity() {
-        server.reportsSharedDelay = true;
         checkRefusalsEndAfterSurge(() -> simulation.random.nextInt(5_000), 12);
     }
 
     @Test
-    @ExpectedFailure(bug = "availability/k67_refusals_below_saturation", message = REFUSALS_AFTER_SURGE)
     void aCollectionStopsSheddingWhenSmallBatchesCostCapacity() {
         checkRefusalsEndAfterSurge(() -> 1, 5);
     }
@@ -187,7 +178,6 @@ class ReadQueueTest {
 
     /** The refusal of a read that arrived after an outage names no partition. */
     @Test
-    @ExpectedFailure(bug = "availability/k41_unnamed_refusals", message = "refusals after the outage")
     void readsThatWaitedForAFrozenPartitionRefuseNoLaterRead() {
         int rate = CAPACITY * 7 / 10;
         addLoad(rate, 0, 2_000);
@@ -201,17 +191,7 @@ class ReadQueueTest {
     @ParameterizedTest
     @ValueSource(ints = {30, 60})
     void stallsOfManyReadersDoNotSustainAnOverload(int stallMs) {
-        QueueDelay stalled = new QueueDelay(0);
-        stalled.recordWait(stallMs * MS, 2_000 * MS);
-        int delayMs = (int) (stalled.computeSustainedNanos(stallMs * MS) / MS);
-        server.roundTripNanos = stallMs * MS;
-        server.otherResults = IntStream.range(0, 399)
-                .map(index -> index < 400 * stallMs / 2_000 ? delayMs : 0)
-                .mapToObj(ms -> ReaderResponse.newBuilder()
-                        .setQueueDelayMs(ms)
-                        .setSharedQueueDelayMs(ms)
-                        .build())
-                .toList();
+        server.stallNanos = stallMs * MS;
         List<Outcome> surge = addLoad(3 * CAPACITY, 0, 1_500);
         List<Outcome> outcomes = addLoad(CAPACITY * 9 / 10, 1_500, 4_000);
         simulation.runEvents();
@@ -223,7 +203,8 @@ class ReadQueueTest {
     @Test
     void aSecondBrokerGetsAnEqualShare() {
         List<Outcome> first = addLoad(2 * CAPACITY, 0, 12_000);
-        List<Outcome> second = simulation.addLoad(new ReadQueue(0), server, () -> 1, 2 * CAPACITY, 2_000, 12_000);
+        List<Outcome> second = simulation.addLoad(
+                new ReadQueue(() -> this.server.roundTripNanos, 0), server, () -> 1, 2 * CAPACITY, 2_000, 12_000);
         simulation.runEvents();
         assertThat((double) listAnswers(first, 7_000).size()
                         / listAnswers(second, 7_000).size())
@@ -243,7 +224,6 @@ class ReadQueueTest {
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13})
     void aSmallCollectionGoesFirstWhenTheSharedWindowIsFull(int seed) {
         simulation.random = new SplittableRandom(seed);
-        server.reportsSharedDelay = true;
         simulation.addLoad(queue, server, () -> simulation.random.nextInt(2, 10), 3 * CAPACITY, 0, 5_000);
         List<Outcome> outcomes = addLoad(20, 1_000, 5_000);
         simulation.runEvents();
@@ -252,7 +232,6 @@ class ReadQueueTest {
 
     @Test
     void simultaneousReadsOfASmallCollectionWaitWhenTheSharedWindowIsFull() {
-        server.reportsSharedDelay = true;
         simulation.addLoad(queue, server, () -> simulation.random.nextInt(2, 10), 3 * CAPACITY, 0, 5_000);
         List<Outcome> outcomes = simulation.addBurst(queue, server, 4, 3_000);
         simulation.runEvents();
@@ -262,7 +241,6 @@ class ReadQueueTest {
 
     @Test
     void readsThatWaitForAFailedPartitionDoNotFillAnOldLimit() {
-        server.reportsSharedDelay = true;
         addLoad(3 * CAPACITY, 0, 2_000);
         SimulatedServer failed = new SimulatedServer(CAPACITY);
         failed.roundTripNanos = 1_000 * MS;
@@ -273,22 +251,22 @@ class ReadQueueTest {
     }
 
     @Test
-    void theWritesOfAnOverloadedCollectionWaitAndThenAreRefused() {
+    void theWritesOfAnOverloadedCollectionAreLimited() {
         addLoad(3 * CAPACITY, 0, 3_000);
-        checkWriteLimit(400 * MS, WriteDecision.DEFERRED);
-        checkWriteLimit(2_000 * MS, WriteDecision.REFUSED);
+        checkWriteLimit(600 * MS);
+        checkWriteLimit(2_000 * MS);
         simulation.runEvents();
-        assertThat(queue.offerWrite(1, false, 4_100 * MS)).isEqualTo(WriteDecision.UNLIMITED);
+        assertThat(queue.offerWrite(1, 4_100 * MS)).isEqualTo(WriteDecision.UNLIMITED);
     }
 
-    private void checkWriteLimit(long nowNanos, WriteDecision expected) {
+    private void checkWriteLimit(long nowNanos) {
         simulation.scheduleEvent(nowNanos, () -> {
             long startedCount = IntStream.range(0, 1_000)
-                    .filter(_ -> queue.offerWrite(1, false, nowNanos) == WriteDecision.STARTED)
+                    .filter(_ -> queue.offerWrite(1, nowNanos) == WriteDecision.STARTED)
                     .count();
             assertThat(startedCount).isBetween(32L, 200L);
-            assertThat(queue.offerWrite(1, false, nowNanos)).isEqualTo(expected);
-            assertThat(queue.offerWrite(2, false, nowNanos)).isEqualTo(WriteDecision.UNLIMITED);
+            assertThat(queue.offerWrite(1, nowNanos)).isEqualTo(WriteDecision.REFUSED);
+            assertThat(queue.offerWrite(2, nowNanos)).isEqualTo(WriteDecision.UNLIMITED);
             for (long i = 0; i < startedCount; i++) {
                 queue.finishWrite(1);
             }
@@ -296,27 +274,24 @@ class ReadQueueTest {
     }
 
     @Test
-    void blockedReadsOfOneCollectionLeaveAnotherItsMinimumWindow() {
-        List<ReadTicket> blocked = offerReads(1, 200);
-        ReadDelays congestion = new ReadDelays();
-        congestion.recordResponse(
-                ReaderResponse.newBuilder().setSharedQueueDelayMs(500).build());
-        for (int index = 0; index < 100; index++) {
-            queue.finishRead(blocked.get(index), congestion, 0);
-        }
+    void blockedReadsOfOtherCollectionsLeaveACollectionAnEqualShare() {
+        List<ReadTicket> blocked = Stream.of(1, 2, 3)
+                .flatMap(collectionId -> offerReads(collectionId, 100).stream())
+                .toList();
+        assertThat(queue.getRunningCount()).isEqualTo(ReadQueue.MIN_SHARED_LIMIT);
 
-        List<ReadTicket> others = offerReads(2, 10);
-        assertThat(others).filteredOn(ReadTicket::isWaiting).hasSize(10 - ReadQueue.MIN_COLLECTION_WINDOW);
+        List<ReadTicket> others = offerReads(4, 15);
+        assertThat(others).filteredOn(ReadTicket::isWaiting).hasSize(15 - ReadQueue.MIN_SHARED_LIMIT / 4);
         for (ReadTicket ticket : others) {
             assertThat(ticket.state).isEqualTo(ReadTicket.State.RUNNING);
-            queue.finishRead(ticket, congestion, 0);
+            queue.finishRead(ticket, 0);
         }
-        blocked.forEach(ticket -> queue.finishRead(ticket, congestion, 0));
+        blocked.forEach(ticket -> queue.finishRead(ticket, 0));
     }
 
     private List<ReadTicket> offerReads(long collectionId, int readCount) {
         List<ReadTicket> tickets = Stream.generate(
-                        () -> new ReadTicket(collectionId, Deadline.startNow(1_000), 0, () -> {}))
+                        () -> new ReadTicket(new ReadClass(collectionId, false), new Deadline(0, 1_000), 0, () -> {}))
                 .limit(readCount)
                 .toList();
         tickets.forEach(ticket -> queue.offerRead(ticket, 0));

@@ -57,7 +57,7 @@ class BatchUploadTest {
                 controller,
                 tree,
                 new RoundCounters(),
-                new AdmissionController(),
+                new AdmissionController(() -> 0),
                 new FreshnessProof(controller, Ticker.systemTicker()),
                 null);
         closer.register(metrics::close);

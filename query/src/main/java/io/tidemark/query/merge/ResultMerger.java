@@ -7,16 +7,13 @@ import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocuments;
-import io.tidemark.query.QueueDelay;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Merges the results of one query on disjoint sets of partitions. The operation is associative, so a reader's threads, mergers
  * and roots apply it in any grouping. A result describes its own order and limit, so no merger decodes a query.
  */
 public final class ResultMerger {
-    private static final int MAX_STALL_MS = (int) TimeUnit.NANOSECONDS.toMillis(3 * QueueDelay.TARGET_NANOS);
 
     private ResultMerger() {}
 
@@ -35,7 +32,6 @@ public final class ResultMerger {
             }
             addFieldTypes(part, merged);
         }
-        mergeDelays(parts, merged);
         ReaderResponse first = parts.getFirst();
         if (first.hasStatistics()) {
             merged.setStatistics(sumStatistics(parts));
@@ -62,20 +58,6 @@ public final class ResultMerger {
     public static Ranking<LaneHit> getRanking(Hits hits) {
         return new Ranking<>(
                 new ComputedList<>(hits.getIdsCount(), index -> LaneHit.fromHits(hits, index)), hits.getIsTruncated());
-    }
-
-    /** Takes the mean, because one of hundreds of readers is always in a brief stall. A far longer queue is a hot partition. */
-    private static void mergeDelays(List<ReaderResponse> parts, ReaderResponse.Builder merged) {
-        int maxDelayMs = 0;
-        int totalDelayMs = 0;
-        int totalSharedDelayMs = 0;
-        for (ReaderResponse part : parts) {
-            maxDelayMs = Math.max(maxDelayMs, part.getQueueDelayMs());
-            totalDelayMs += part.getQueueDelayMs();
-            totalSharedDelayMs += part.getSharedQueueDelayMs();
-        }
-        merged.setQueueDelayMs(Math.max(totalDelayMs / parts.size(), maxDelayMs - MAX_STALL_MS))
-                .setSharedQueueDelayMs(totalSharedDelayMs / parts.size());
     }
 
     private static void addFieldTypes(ReaderResponse part, ReaderResponse.Builder merged) {

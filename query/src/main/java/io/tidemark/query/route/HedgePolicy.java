@@ -2,13 +2,13 @@ package io.tidemark.query.route;
 
 import java.time.Duration;
 
-/** When one lane's slow calls are duplicated, and how many may be. See {@code journal/fan-out.md}. */
+/** When one lane's slow queries are duplicated, and the retry budget of both levels of the tree. See {@code journal/load-rule.md}. */
 public final class HedgePolicy {
     /** A healthy reader is silent for up to one batch interval plus one batch. */
     private static final long MIN_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
-    private static final int CALLS_PER_HEDGE = 20;
-    private static final int MAX_CREDIT = 32 * CALLS_PER_HEDGE;
+    private static final int RESULTS_PER_RETRY = 20;
+    private static final int MAX_CREDIT = 512 * RESULTS_PER_RETRY;
     private static final int SMOOTHING_DIVISOR = 32;
     private static final int DEVIATION_MULTIPLIER = 4;
 
@@ -33,19 +33,27 @@ public final class HedgePolicy {
         return delayNanos;
     }
 
-    /** Updates the delay as TCP updates its retransmission timeout, and earns a share of one hedge. */
+    /** Updates the delay as TCP updates its retransmission timeout. */
     synchronized void recordResponse(long latencyNanos) {
         deviationNanos += (Math.abs(latencyNanos - meanNanos) - deviationNanos) / SMOOTHING_DIVISOR;
         meanNanos += (latencyNanos - meanNanos) / SMOOTHING_DIVISOR;
         delayNanos = Math.max(MIN_DELAY_NANOS, meanNanos + DEVIATION_MULTIPLIER * deviationNanos);
-        credit = Math.min(MAX_CREDIT, credit + 1);
     }
 
-    synchronized boolean tryAcquireHedge() {
-        if (credit < CALLS_PER_HEDGE) {
+    synchronized void recordResults(int resultCount) {
+        credit = Math.min(MAX_CREDIT, credit + resultCount);
+    }
+
+    /** Returns true if the queries may be sent to another target. Those of a failed target are exempt, because it does no work. */
+    synchronized boolean tryRepeatQueries(int queryCount, boolean hasTargetFailed) {
+        if (hasTargetFailed) {
+            recordFailover();
+            return true;
+        }
+        if (credit < RESULTS_PER_RETRY) {
             return false;
         }
-        credit -= CALLS_PER_HEDGE;
+        credit -= queryCount * RESULTS_PER_RETRY;
         hedgeCount++;
         return true;
     }

@@ -30,6 +30,10 @@ import java.util.function.Predicate;
  */
 public final class MergerRouter implements Router {
     private static final long HEDGE_DELAY_NANOS = 3 * ProgressRelay.INTERVAL_NANOS;
+
+    /** A batch that has used this fraction of its timeout is merged locally even if its merger looks healthy. */
+    private static final int FAILOVER_TIMEOUT_DIVISOR = 3;
+
     /** More slices would spread a range more evenly, but split more readers' partitions between two mergers. */
     private static final int SLICES_PER_RANGE = 4;
 
@@ -174,18 +178,32 @@ public final class MergerRouter implements Router {
     /** A merger hedges its slow readers itself. It is replaced if it is silent, or so late that it may be cut off from them. */
     @Override
     public List<Route> chooseHedgeRoutes(
-            BatchScope scope, BatchTarget slow, long waitNanos, long timeoutNanos, Predicate<BatchTarget> isAllowed) {
+            BatchScope scope,
+            int queryCount,
+            BatchTarget slow,
+            long waitNanos,
+            long timeoutNanos,
+            Predicate<BatchTarget> isAllowed) {
         if (!(slow instanceof MergerPeer peer)) {
             return List.of();
         }
-        if (isSilent(peer, HEDGE_DELAY_NANOS, scheduler.readNanos())) {
+        long nowNanos = scheduler.readNanos();
+        List<Route> routes = List.of();
+        if (isSilent(peer, HEDGE_DELAY_NANOS, nowNanos)) {
             peer.markSuspected();
-            recordFailover(scope.lane());
-            return chooseRoutes(scope, isAllowed);
+            routes = chooseRoutes(scope, isAllowed);
+        } else if (waitNanos >= timeoutNanos / FAILOVER_TIMEOUT_DIVISOR && isAllowed.test(localMerger)) {
+            routes = List.of(new Route(localMerger, scope.partitions()));
         }
-        return waitNanos >= timeoutNanos / FAILOVER_TIMEOUT_DIVISOR && isAllowed.test(localMerger)
-                ? List.of(new Route(localMerger, scope.partitions()))
+        return !routes.isEmpty()
+                        && readers.getHedgePolicy(scope.lane()).tryRepeatQueries(queryCount, peer.hasFailed(nowNanos))
+                ? routes
                 : List.of();
+    }
+
+    @Override
+    public void recordResults(Lane lane, int resultCount) {
+        readers.getHedgePolicy(lane).recordResults(resultCount);
     }
 
     /** A merger has already tried every replica before it reports any other code. */

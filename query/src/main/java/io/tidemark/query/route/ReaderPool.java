@@ -42,6 +42,7 @@ public final class ReaderPool {
     private final HedgePolicy vectorHedgePolicy = new HedgePolicy();
     private final Map<Long, ReaderPeer> readersByProcessId = new ConcurrentHashMap<>();
     private volatile List<ReaderPeer> readers = List.of();
+    private volatile long roundTripNanos;
 
     // Guarded by this.
     private Map<Endpoint, ReaderPeer> connections = Map.of();
@@ -66,6 +67,11 @@ public final class ReaderPool {
         return replicaSets;
     }
 
+    /** Returns the network's round trip that nine tenths of the readers do not exceed. */
+    public long getRoundTripNanos() {
+        return roundTripNanos;
+    }
+
     public HedgePolicy getHedgePolicy(Lane lane) {
         return lane == Lane.KEYWORD ? keywordHedgePolicy : vectorHedgePolicy;
     }
@@ -88,7 +94,7 @@ public final class ReaderPool {
     public void fillReport(NodeReport.Builder report) {
         long nowNanos = scheduler.readNanos();
         for (ReaderPeer reader : readers) {
-            if (reader.isResponsive(nowNanos) && !reader.isDeliveryStalled()) {
+            if (!reader.hasFailed(nowNanos)) {
                 report.addReachableReaders(reader.getNode().getName());
             } else {
                 report.setUnreachableReaderCount(report.getUnreachableReaderCount() + 1);
@@ -140,6 +146,12 @@ public final class ReaderPool {
             return progress == null || progress.getProcessId() != entry.getKey();
         });
         long nowNanos = scheduler.readNanos();
+        roundTripNanos = readers.stream()
+                .mapToLong(ReaderPeer::getRoundTripNanos)
+                .sorted()
+                .skip(readers.size() * 9L / 10)
+                .findFirst()
+                .orElse(0);
         Set<ReaderPeer> serving = readers.stream()
                 .filter(reader -> reader.isResponsive(nowNanos)
                         && !reader.getServedPartitions().isEmpty()

@@ -35,11 +35,15 @@ public record ReaderRouter(ReaderPool pool, Scheduler scheduler) implements Rout
 
     @Override
     public List<Route> chooseHedgeRoutes(
-            BatchScope scope, BatchTarget slow, long waitNanos, long timeoutNanos, Predicate<BatchTarget> isAllowed) {
+            BatchScope scope,
+            int queryCount,
+            BatchTarget slow,
+            long waitNanos,
+            long timeoutNanos,
+            Predicate<BatchTarget> isAllowed) {
         long nowNanos = scheduler.readNanos();
         ReaderPeer reader = (ReaderPeer) slow;
-        boolean isSilent = reader.getSilenceNanos(nowNanos) >= getHedgeDelayNanos(scope.lane(), timeoutNanos);
-        if (isSilent) {
+        if (reader.getSilenceNanos(nowNanos) >= getHedgeDelayNanos(scope.lane(), timeoutNanos)) {
             reader.markSuspected();
         }
         // A cold reader loses to a slow one, and each query costs it many times the CPU.
@@ -53,11 +57,14 @@ public record ReaderRouter(ReaderPool pool, Scheduler scheduler) implements Rout
         if (routes.isEmpty()) {
             return routes;
         }
-        if (isSilent || waitNanos >= timeoutNanos / FAILOVER_TIMEOUT_DIVISOR) {
-            recordFailover(scope.lane());
-            return routes;
-        }
-        return pool.getHedgePolicy(scope.lane()).tryAcquireHedge() ? routes : List.of();
+        return pool.getHedgePolicy(scope.lane()).tryRepeatQueries(queryCount, reader.hasFailed(nowNanos))
+                ? routes
+                : List.of();
+    }
+
+    @Override
+    public void recordResults(Lane lane, int resultCount) {
+        pool.getHedgePolicy(lane).recordResults(resultCount);
     }
 
     @Override

@@ -10,8 +10,6 @@ import java.util.function.Predicate;
 
 /** The policy of one level of the tree. Thread-safe. */
 public interface Router {
-    /** A batch that has used this fraction of its timeout is sent elsewhere even if its target looks healthy. */
-    int FAILOVER_TIMEOUT_DIVISOR = 3;
 
     /** Returns disjoint routes that cover the scope, or an empty list if the allowed targets cannot. */
     List<Route> chooseRoutes(BatchScope scope, Predicate<BatchTarget> isAllowed);
@@ -21,7 +19,12 @@ public interface Router {
 
     /** Returns the routes of a copy of a batch that {@code slow} has not answered, or an empty list to keep waiting. */
     List<Route> chooseHedgeRoutes(
-            BatchScope scope, BatchTarget slow, long waitNanos, long timeoutNanos, Predicate<BatchTarget> isAllowed);
+            BatchScope scope,
+            int queryCount,
+            BatchTarget slow,
+            long waitNanos,
+            long timeoutNanos,
+            Predicate<BatchTarget> isAllowed);
 
     /** Returns true if another target may succeed after a failure with {@code code}. */
     boolean isRetriable(ErrorCode code);
@@ -29,7 +32,10 @@ public interface Router {
     /** Called for each route of a batch's first dispatch. */
     default void recordDispatch(QueryBatch batch, BatchTarget target, int timeoutMs) {}
 
-    default void recordFailover(Lane lane) {}
+    void recordFailover(Lane lane);
+
+    /** Adds to the retry budget. */
+    void recordResults(Lane lane, int resultCount);
 
     /** @param isSearch false for a lookup, and for a batch that lost to its hedge and would have taken longer */
     default void recordLatency(BatchTarget target, Lane lane, long latencyNanos, boolean isSearch) {}

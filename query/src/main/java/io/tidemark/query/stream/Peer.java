@@ -43,6 +43,7 @@ public class Peer implements BatchTarget {
     private final Map<Long, SentBatch> pendingBatches = new LinkedHashMap<>();
     private final Map<Long, BatchRequest> unsentBatches = new LinkedHashMap<>();
     private final List<Long> unsentCancellations = new ArrayList<>();
+    private final RoundTripEstimate roundTrip = new RoundTripEstimate();
     private boolean isOpen;
     private long sentBatchCount;
     private long deliveredBatchCount;
@@ -105,12 +106,24 @@ public class Peer implements BatchTarget {
         return pendingQueryCount;
     }
 
+    public synchronized long getRoundTripNanos() {
+        return roundTrip.getNanos();
+    }
+
     public long getSilenceNanos(long nowNanos) {
         return nowNanos - lastContactNanos;
     }
 
     public boolean isResponsive(long nowNanos) {
         return getSilenceNanos(nowNanos) < SILENCE_TIMEOUT_NANOS;
+    }
+
+    /**
+     * Returns true if the stream is dead in either direction. Heartbeats and delivery reports never wait behind queries, so a backlog
+     * cannot cause this.
+     */
+    public boolean hasFailed(long nowNanos) {
+        return !isResponsive(nowNanos) || isDeliveryStalled;
     }
 
     public boolean isSuspected() {
@@ -129,6 +142,7 @@ public class Peer implements BatchTarget {
             stallStartNanos = nowNanos;
         }
         deliveredBatchCount = batchCount;
+        roundTrip.recordDelivery(batchCount, nowNanos);
         isDeliveryStalled =
                 stalledMessageCount >= MIN_STALLED_MESSAGE_COUNT && nowNanos - stallStartNanos >= SILENCE_TIMEOUT_NANOS;
     }
@@ -216,6 +230,9 @@ public class Peer implements BatchTarget {
             sizeBytes += batch.getSerializedSize();
             message.addBatches(batch);
             sentBatchCount++;
+        }
+        if (message.getBatchesCount() > 0) {
+            roundTrip.recordSend(sentBatchCount, scheduler.readNanos());
         }
         return message.build();
     }

@@ -30,6 +30,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One batch at one level of the tree: it sends the batch along a {@link Router}'s routes, and repeats or hedges it until each
  * query has results that cover its partitions exactly once. Its events run one at a time, on the threads that report them.
+ *
+ * <p>A query is open until one of these ends it:
+ *
+ * <ul>
+ *   <li>Its results cover its partitions.
+ *   <li>A target reports a failure that no other can mask, or all of a partition's targets have refused it.
+ *   <li>Its deadline passes, or its batch is cancelled.
+ * </ul>
  */
 final class Scatter {
     private static final String FAILURE_PREFIX = "Cannot read ";
@@ -127,7 +135,7 @@ final class Scatter {
     }
 
     /** Call it periodically: it ends, hedges and retries what is due. */
-    void reviewBatch(long nowNanos) {
+    void checkTimeouts(long nowNanos) {
         if (nowNanos - nextReviewNanos >= 0) {
             nextReviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
             runEvent(() -> {
@@ -199,6 +207,7 @@ final class Scatter {
                 failQuery(query, describeFailure(attempt, query));
             }
         }
+        router.recordResults(batch.scope().lane(), response.getResultsCount());
         if (attempt.hasFailures()) {
             retryQueries(nowNanos);
             nextReviewNanos = nowNanos;
@@ -253,7 +262,7 @@ final class Scatter {
             List<ReaderRequest> requests = batch.decodeQueries();
             queriesWithPermit = new BitSet();
             for (int index = 0; index < requests.size(); index++) {
-                queriesWithPermit.set(index, requests.get(index).getMaxResponseBytes() == Integer.MAX_VALUE);
+                queriesWithPermit.set(index, requests.get(index).getHasMemoryPermit());
             }
         }
         return queriesWithPermit.get(query);
@@ -329,7 +338,12 @@ final class Scatter {
                         && other.route.partitions().intersects(scope.partitions()))
                 .toList();
         List<Route> routes = router.chooseHedgeRoutes(
-                scope, attempt.route.target(), waitNanos, timeoutNanos, excludeTargets(overlapping));
+                scope,
+                queries.cardinality(),
+                attempt.route.target(),
+                waitNanos,
+                timeoutNanos,
+                excludeTargets(overlapping));
         if (routes.isEmpty()) {
             diagnosis.detectOutages(scope, nowNanos);
         } else {
@@ -419,10 +433,11 @@ final class Scatter {
         if (!attempt.pendingQueries.isEmpty()) {
             attempt.canceller.run();
             if (attempt.isHedged) {
+                // The time until the cancellation is only a lower bound of the latency.
                 router.recordLatency(
                         attempt.route.target(),
                         batch.scope().lane(),
-                        scheduler.readNanos() - attempt.startNanos,
+                        2 * (scheduler.readNanos() - attempt.startNanos),
                         false);
             }
         }

@@ -48,6 +48,6 @@ final class ScatterRunner {
             scheduleTick();
         }
         long nowNanos = scheduler.readNanos();
-        scatters.forEach(scatter -> scatter.reviewBatch(nowNanos));
+        scatters.forEach(scatter -> scatter.checkTimeouts(nowNanos));
     }
 }

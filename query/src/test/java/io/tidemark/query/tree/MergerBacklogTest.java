@@ -68,9 +68,7 @@ class MergerBacklogTest {
                 new BatchScope(Lane.KEYWORD, 1, merger.selectSnapshot(), partitions),
                 List.of(
                         ReaderRequest.getDefaultInstance(),
-                        ReaderRequest.newBuilder()
-                                .setMaxResponseBytes(Integer.MAX_VALUE)
-                                .build()));
+                        ReaderRequest.newBuilder().setHasMemoryPermit(true).build()));
 
         merger.acceptStream("root", output)
                 .receiveMessage(
@@ -114,20 +112,20 @@ class MergerBacklogTest {
 
     @Test
     void quotaBoundsTheResultsOfManyRootsWithoutPermits() {
-        assertThat(measureHeldBytes(2 << 20)).isLessThan(1 << 20);
+        assertThat(measureHeldBytes(/* hasPermit= */ false)).isLessThan(1 << 20);
     }
 
     /** The limit leaves room for two results beyond the quota, so that every read could still finish. */
     @Test
     @ExpectedFailure(bug = "limits/permits_bypass_merger_quota", message = "the bytes that the merger holds")
     void mergerBoundsTheResultsOfManyRootsWithPermits() {
-        assertThat(measureHeldBytes(Integer.MAX_VALUE))
+        assertThat(measureHeldBytes(/* hasPermit= */ true))
                 .as("the bytes that the merger holds")
                 .isLessThan(3 << 20);
     }
 
     /** Returns the size of the results that a merger holds at once for 32 roots, each with one query for 1 MiB. */
-    private static long measureHeldBytes(int maxResponseBytes) {
+    private static long measureHeldBytes(boolean hasPermit) {
         SimulatedCluster cluster = new SimulatedCluster(1);
         ByteString candidates = ByteString.copyFrom(new byte[1 << 20]);
         cluster.listReaders().forEach(reader -> reader.candidates = candidates);
@@ -135,9 +133,7 @@ class MergerBacklogTest {
         merger.maxResultBytes = 15_000;
         QueryBatch batch = QueryBatch.encodeQueries(
                 new BatchScope(Lane.KEYWORD, 1, merger.selectSnapshot(), BitSet.valueOf(new long[] {1})),
-                List.of(ReaderRequest.newBuilder()
-                        .setMaxResponseBytes(maxResponseBytes)
-                        .build()));
+                List.of(ReaderRequest.newBuilder().setHasMemoryPermit(hasPermit).build()));
         BlockedOutput output = new BlockedOutput();
         List<InboundStream> streams = new ArrayList<>();
         for (int index = 0; index < 32; index++) {

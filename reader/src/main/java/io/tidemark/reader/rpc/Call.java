@@ -7,7 +7,6 @@ import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.merge.ResultMerger;
-import java.util.concurrent.TimeUnit;
 
 /** One query of a batch, from its arrival to its response. One thread at a time uses it. */
 public final class Call {
@@ -15,8 +14,6 @@ public final class Call {
     private final ReaderRequest request;
     private final Deadline deadline;
     private final ResponseSink sink;
-    private int queueDelayMs;
-    private int sharedQueueDelayMs;
     private boolean isComplete;
 
     public Call(BatchScope scope, ReaderRequest request, Deadline deadline, ResponseSink sink) {
@@ -71,23 +68,11 @@ public final class Call {
         }
     }
 
-    /** Sets the delays that the response reports to the root; see {@code ReaderResponse.queue_delay_ms}. */
-    public void setQueueDelays(long delayNanos, long sharedDelayNanos) {
-        queueDelayMs = (int) TimeUnit.NANOSECONDS.toMillis(delayNanos);
-        sharedQueueDelayMs = (int) TimeUnit.NANOSECONDS.toMillis(sharedDelayNanos);
-    }
-
     /** Buffers the response until the sink's next flush, unless the call already has one. */
     public void complete(ReaderResponse response) {
         if (!isComplete) {
             isComplete = true;
-            sink.addResponse(
-                    queueDelayMs + sharedQueueDelayMs == 0
-                            ? response
-                            : response.toBuilder()
-                                    .setQueueDelayMs(queueDelayMs)
-                                    .setSharedQueueDelayMs(sharedQueueDelayMs)
-                                    .build());
+            sink.addResponse(response);
         }
     }
 

@@ -7,6 +7,10 @@ import java.util.List;
 final class CallBatch {
     final CallFlow flow;
     final List<Call> calls;
+
+    /** Long calls that would expire while they run. The worker fails them. */
+    final List<Call> expiringCalls;
+
     final long startNanos;
     final boolean hasLongCalls;
 
@@ -16,9 +20,10 @@ final class CallBatch {
     /** The worker, and the helper threads that it may borrow. */
     final int threadCount;
 
-    CallBatch(CallFlow flow, List<Call> calls, int threadCount, long startNanos) {
+    CallBatch(CallFlow flow, List<Call> calls, List<Call> expiringCalls, int threadCount, long startNanos) {
         this.flow = flow;
         this.calls = calls;
+        this.expiringCalls = expiringCalls;
         this.threadCount = threadCount;
         this.startNanos = startNanos;
         hasLongCalls = flow.hasLongCalls();

@@ -89,7 +89,7 @@ final class FairCallQueue {
         flow.heapBytes += heapBytes;
         freeHeapBytes -= heapBytes;
         queuedWorkNanos += entry.expectedNanos();
-        if (call.getRequest().getMaxResponseBytes() == Integer.MAX_VALUE) {
+        if (call.getRequest().getHasMemoryPermit()) {
             // It has already waited once, with a size limit, and holds a broker's permit that other collections need.
             flow.entries.addFirst(entry);
         } else {
@@ -209,14 +209,15 @@ final class FairCallQueue {
 
     private CallBatch startFlowBatch(CallFlow flow, long nowNanos) {
         virtualNanos = Math.max(virtualNanos, readyFlows.getFirst().virtualNanos);
-        List<Call> calls = takeCalls(flow, computeBatchLimit(flow));
+        List<Call> expiringCalls = new ArrayList<>(0);
+        List<Call> calls = takeCalls(flow, expiringCalls, nowNanos);
         int threadCount = flow.key.kind() == CallFlow.Kind.VECTOR_SEARCH
                 ? Math.clamp(
                         Math.ceilDiv(flow.estimateNanos(calls.size()), TARGET_BATCH_NANOS),
                         1,
                         countLendableThreads(flow))
                 : 1;
-        CallBatch batch = new CallBatch(flow, calls, threadCount, nowNanos);
+        CallBatch batch = new CallBatch(flow, calls, expiringCalls, threadCount, nowNanos);
         chargeFlow(flow, batch.expectedNanos);
         flow.nextScanNanos = nowNanos + MAX_SCAN_INTERVAL_NANOS;
         flow.runningThreadCount += threadCount;
@@ -230,7 +231,8 @@ final class FairCallQueue {
         return Math.max(1, coreCount - (runningThreadCount - flow.runningThreadCount));
     }
 
-    private List<Call> takeCalls(CallFlow flow, int maxCount) {
+    private List<Call> takeCalls(CallFlow flow, List<Call> expiringCalls, long nowNanos) {
+        int maxCount = computeBatchLimit(flow);
         List<Call> calls = new ArrayList<>(Math.min(maxCount, flow.entries.size()));
         while (calls.size() < maxCount && !flow.entries.isEmpty()) {
             CallFlow.Entry entry = flow.entries.remove();
@@ -238,7 +240,12 @@ final class FairCallQueue {
             freeHeapBytes += entry.heapBytes();
             queuedWorkNanos -= entry.expectedNanos();
             if (!entry.call().isCancelled()) {
-                calls.add(entry.call());
+                // Otherwise every call of a standing queue would start just before its deadline, and none would finish.
+                boolean isExpiring = flow.hasLongCalls()
+                        && !flow.entries.isEmpty()
+                        && entry.call().getDeadline().getExpiryNanos() - nowNanos
+                                < Math.min(nowNanos - entry.enqueueNanos(), flow.estimateNanos(2));
+                (isExpiring ? expiringCalls : calls).add(entry.call());
             }
         }
         return calls;

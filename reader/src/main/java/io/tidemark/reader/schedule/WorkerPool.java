@@ -154,6 +154,9 @@ public final class WorkerPool implements AutoCloseable {
 
     /** Returns the elapsed time of the batch's threads together. */
     private long executeBatch(CallBatch batch) {
+        for (Call call : batch.expiringCalls) {
+            call.fail(ErrorCode.OVERLOADED, "The reader's queue is too long for timeout_ms; retry at a lower rate");
+        }
         BorrowedThreads threads = new BorrowedThreads(helpers, batch.threadCount);
         try {
             callExecutor.accept(batch.calls, batch.threadCount == 1 ? TaskRunner.SERIAL : threads);

@@ -167,8 +167,7 @@ class FairCallQueueTest {
     @Test
     void callThatIsRepeatedWithoutASizeLimitDoesNotWaitAgain() {
         offerCalls(1, FACETS, 255);
-        ReaderRequest repeated =
-                FACETS.toBuilder().setMaxResponseBytes(Integer.MAX_VALUE).build();
+        ReaderRequest repeated = FACETS.toBuilder().setHasMemoryPermit(true).build();
         offerCalls(1, repeated, 1);
 
         assertThat(startBatch().calls.getFirst().getRequest()).isEqualTo(repeated);
@@ -220,6 +219,19 @@ class FairCallQueueTest {
             queue.offerCall(createCall(1, i % 2, VECTOR), nowNanos);
         }
         assertThat(startBatch().calls).hasSize(20);
+    }
+
+    @Test
+    void aLongCallThatCannotFinishInTimeIsDroppedForANewerOne() {
+        offerCalls(1, FACETS, 4);
+        runBatch(300 * MS);
+        runBatch(300 * MS);
+        offerCalls(1, FACETS, 1);
+        CallBatch batch = startBatch();
+        assertThat(batch.expiringCalls).hasSize(2);
+        assertThat(batch.calls)
+                .singleElement()
+                .matches(call -> call.getDeadline().arrivalNanos() == nowNanos);
     }
 
     @Test

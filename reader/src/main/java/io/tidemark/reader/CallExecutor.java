@@ -9,12 +9,13 @@ import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.StoredDocuments;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.facet.FieldTypeFinder;
+import io.tidemark.index.keyword.KeywordBatch;
 import io.tidemark.index.keyword.KeywordComponent;
-import io.tidemark.index.keyword.KeywordSearch;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.vector.VectorComponent;
 import io.tidemark.index.vector.VectorQuery;
@@ -25,12 +26,16 @@ import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.merge.RankDepth;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,9 +44,14 @@ import org.slf4j.LoggerFactory;
 public final class CallExecutor {
     private static final Logger LOG = LoggerFactory.getLogger(CallExecutor.class);
 
+    /** A shorter vector batch finishes although a call is abandoned. Otherwise a backlog would restart each batch many times. */
+    private static final long MIN_ABORTED_BATCH_NANOS = 250_000_000;
+
     private final ReaderLane lane;
     private final IntFunction<@Nullable PartitionIndex> indexFinder;
     private final LongPredicate isCollectionDropped;
+
+    private record KeywordCall(Call call, Supplier<ReaderResponse.Builder> response, List<Integer> fieldTypes) {}
 
     private record VectorCall(Call call, VectorQuery query, List<Integer> fieldTypes) {
         /** Only a filter can cost more than repeating the other calls of the batch. */
@@ -60,28 +70,52 @@ public final class CallExecutor {
     public void executeCalls(List<Call> calls, TaskRunner threads) {
         try (SnapshotScope scope = new SnapshotScope(indexFinder, isCollectionDropped)) {
             List<VectorCall> vectorCalls = new ArrayList<>();
+            List<KeywordCall> keywordCalls = new ArrayList<>();
+            Map<BatchScope, KeywordBatch> keywordBatches = new HashMap<>();
             for (Call call : calls) {
                 try {
                     checkCall(call, scope);
                     List<Integer> fieldTypes = findFieldTypes(call, scope);
-                    if (call.getRequest().hasVector()) {
+                    ReaderRequest request = call.getRequest();
+                    if (request.hasVector()) {
                         vectorCalls.add(new VectorCall(call, createVectorQuery(call, scope), fieldTypes));
+                    } else if (request.hasFetch() || request.hasScan()) {
+                        completeCall(
+                                call,
+                                WorkMeter.runRead(call::isAbandoned, () -> readDocuments(call, scope)),
+                                fieldTypes);
                     } else {
-                        ReaderResponse.Builder response =
-                                WorkMeter.runRead(call::isAbandoned, () -> answerKeywordLane(call, scope));
-                        call.checkResponseSize((long) response.getDocuments().getSerializedSize()
-                                + response.getHits().getSerializedSize()
-                                + response.getCandidates().size());
-                        call.complete(response.addAllFieldTypes(fieldTypes).build());
+                        KeywordBatch batch = keywordBatches.computeIfAbsent(
+                                call.getScope(),
+                                key -> new KeywordBatch(
+                                        scope.listSources(key, KeywordComponent.INSTANCE),
+                                        key.collectionId(),
+                                        key.snapshotTs()));
+                        keywordCalls.add(new KeywordCall(call, addKeywordQuery(call, batch), fieldTypes));
                     }
                 } catch (RuntimeException e) {
                     failCall(call, e);
+                }
+            }
+            keywordBatches.values().forEach(KeywordBatch::execute);
+            for (KeywordCall call : keywordCalls) {
+                try {
+                    completeCall(call.call(), call.response().get(), call.fieldTypes());
+                } catch (RuntimeException e) {
+                    failCall(call.call(), e);
                 }
             }
             if (!vectorCalls.isEmpty()) {
                 searchVectors(vectorCalls, threads);
             }
         }
+    }
+
+    private static void completeCall(Call call, ReaderResponse.Builder response, List<Integer> fieldTypes) {
+        call.checkResponseSize((long) response.getDocuments().getSerializedSize()
+                + response.getHits().getSerializedSize()
+                + response.getCandidates().size());
+        call.complete(response.addAllFieldTypes(fieldTypes).build());
     }
 
     private void checkCall(Call call, SnapshotScope scope) {
@@ -123,37 +157,40 @@ public final class CallExecutor {
         return request.getFieldProbesList().stream().map(finder::findType).toList();
     }
 
-    private static ReaderResponse.Builder answerKeywordLane(Call call, SnapshotScope scope) {
+    private static ReaderResponse.Builder readDocuments(Call call, SnapshotScope scope) {
         ReaderRequest request = call.getRequest();
-        ReaderResponse.Builder response = ReaderResponse.newBuilder();
-        BatchScope batch = call.getScope();
-        if (request.hasFetch()) {
-            return response.setDocuments(fetchDocuments(batch, request.getFetch(), scope));
-        }
-        if (request.hasScan()) {
-            return response.setDocuments(scope.scanDocuments(batch, request.getScan()));
-        }
-        var sources = scope.listSources(batch, KeywordComponent.INSTANCE);
+        return ReaderResponse.newBuilder()
+                .setDocuments(
+                        request.hasFetch()
+                                ? fetchDocuments(call.getScope(), request.getFetch(), scope)
+                                        .build()
+                                : scope.scanDocuments(call.getScope(), request.getScan()));
+    }
+
+    private static Supplier<ReaderResponse.Builder> addKeywordQuery(Call call, KeywordBatch batch) {
+        ReaderRequest request = call.getRequest();
         KeywordRequest keyword = request.getKeyword();
         if (request.hasStatistics() || (keyword.getReturnsStatistics() && call.getPartitionShare() < 1)) {
             List<ByteString> terms =
                     request.hasStatistics() ? request.getStatistics().getTermsList() : keyword.getTermsList();
             int fieldMask =
                     request.hasStatistics() ? request.getStatistics().getTextFieldMask() : keyword.getTextFieldMask();
-            return response.setStatistics(KeywordSearch.computeStatistics(
-                    sources, batch.collectionId(), batch.snapshotTs(), terms, fieldMask));
+            Supplier<Statistics> statistics = batch.addStatistics(terms, fieldMask, call::isAbandoned);
+            return () -> ReaderResponse.newBuilder().setStatistics(statistics.get());
         }
         int depth = RankDepth.computeDepth(keyword.getHitCount(), call.getPartitionShare());
         KeywordRequest shallow = depth == keyword.getHitCount()
                 ? keyword
                 : keyword.toBuilder().setHitCount(depth).build();
         if (keyword.hasFloor()) {
-            return KeywordSearch.searchCandidates(sources, batch.collectionId(), batch.snapshotTs(), shallow);
+            return batch.addCandidateSearch(shallow, call::isAbandoned);
         }
-        Hits hits = KeywordSearch.searchHits(
-                sources, batch.collectionId(), batch.snapshotTs(), shallow, call::isAbandoned, call::checkResponseSize);
-        Hits.Builder described = describeHits(hits, depth, keyword.getHitCount());
-        return response.setHits(keyword.hasSort() ? described.setSort(keyword.getSort()) : described);
+        Supplier<Hits> hits = batch.addSearch(shallow, call::isAbandoned, call::checkResponseSize);
+        return () -> {
+            Hits.Builder described = describeHits(hits.get(), depth, keyword.getHitCount());
+            return ReaderResponse.newBuilder()
+                    .setHits(keyword.hasSort() ? described.setSort(keyword.getSort()) : described);
+        };
     }
 
     private static Hits.Builder describeHits(Hits hits, int depth, int limit) {
@@ -222,7 +259,10 @@ public final class CallExecutor {
     }
 
     private static void searchVectors(List<VectorCall> calls, TaskRunner threads) {
-        BooleanSupplier isAbandoned = () -> calls.stream().anyMatch(VectorCall::isAbandonedWithFilter);
+        long startNanos = System.nanoTime();
+        long minRunNanos = calls.size() == 1 ? 0 : MIN_ABORTED_BATCH_NANOS;
+        BooleanSupplier isAbandoned = () -> System.nanoTime() - startNanos >= minRunNanos
+                && calls.stream().anyMatch(VectorCall::isAbandonedWithFilter);
         TaskRunner runner = threads.getThreadCount() == 1 ? threads : new MeteredThreads(threads, isAbandoned);
         List<Hits> results;
         try {
@@ -233,6 +273,16 @@ public final class CallExecutor {
         } catch (RuntimeException e) {
             if (calls.size() == 1) {
                 failCall(calls.getFirst().call(), e);
+            } else if (isAbandoned.getAsBoolean()) {
+                Map<Boolean, List<VectorCall>> callsByAbandonment = calls.stream()
+                        .collect(Collectors.partitioningBy(call -> call.call().isAbandoned()));
+                callsByAbandonment.forEach((wasAbandoned, group) -> {
+                    if (wasAbandoned) {
+                        group.forEach(call -> failCall(call.call(), e));
+                    } else if (!group.isEmpty()) {
+                        searchVectors(group, threads);
+                    }
+                });
             } else {
                 calls.forEach(call -> searchVectors(List.of(call), threads));
             }

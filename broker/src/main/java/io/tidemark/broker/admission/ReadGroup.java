@@ -52,11 +52,15 @@ class ReadGroup {
         }
     }
 
-    /** Returns true if the waiting reads need over {@code maxWaitNanos} to start. */
+    /** Returns true if the waiting reads need over {@code maxWaitNanos} to start, or if the overload is no longer a burst. */
     boolean hasExcessBacklog(long maxWaitNanos, long nowNanos) {
-        return waitingCount > limit.getSize()
-                && waitingCount > limit.estimateCompletionCount(maxWaitNanos)
+        return waitingCount > 0
+                && (isBacklogLongerThan(maxWaitNanos) || limit.getOverloadSeconds() > 2 * maxWaitNanos / 1e9)
                 && nowNanos - backlogStartNanos >= Math.max(MIN_BACKLOG_NANOS, maxWaitNanos / 3);
+    }
+
+    boolean isBacklogLongerThan(long durationNanos) {
+        return waitingCount > Math.max(limit.getSize(), limit.estimateCompletionCount(durationNanos));
     }
 
     boolean hasRoomForWrite() {

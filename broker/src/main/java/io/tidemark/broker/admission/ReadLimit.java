@@ -13,13 +13,14 @@ package io.tidemark.broker.admission;
  */
 final class ReadLimit {
     private static final double NORMAL_LATENCY_SECONDS = 0.150;
-    private static final double OVERLOAD_LATENCY_SECONDS = 0.055;
+    private static final double OVERLOAD_LATENCY_SECONDS = 0.050;
     private static final double SATURATED_LATENCY_SECONDS = 0.8 * NORMAL_LATENCY_SECONDS;
-    private static final double RATE_TIME_CONSTANT_SECONDS = 0.25;
+    private static final double COMPLETION_TIME_CONSTANT_SECONDS = 0.25;
+    private static final double ARRIVAL_TIME_CONSTANT_SECONDS = 0.1;
     private static final double CAPACITY_LIFETIME_SECONDS = 30;
 
     /** Exceeds the noise of the arrival rate. */
-    private static final double OVERLOAD_FACTOR = 1.25;
+    private static final double OVERLOAD_FACTOR = 1.15;
 
     private static final int LATENCY_SAMPLE_COUNT = 16;
 
@@ -48,7 +49,7 @@ final class ReadLimit {
         // Without the capacity, a cluster that cannot answer within the lower target would get ever fewer reads.
         double count = Math.min(
                 completionRate * NORMAL_LATENCY_SECONDS,
-                Math.max(completionRate, 0.75 * capacity) * OVERLOAD_LATENCY_SECONDS);
+                Math.max(completionRate, capacity / 2) * OVERLOAD_LATENCY_SECONDS);
         return minSize / 2 + (int) (count + completionRate * networkSeconds);
     }
 
@@ -65,31 +66,33 @@ final class ReadLimit {
     /** @param networkNanos the time that a read spends in the network */
     void recordArrival(long networkNanos, long nowNanos) {
         decayRates(nowNanos);
-        arrivalRate += 1 / RATE_TIME_CONSTANT_SECONDS;
+        arrivalRate += 1 / ARRIVAL_TIME_CONSTANT_SECONDS;
         networkSeconds = networkNanos / 1e9;
     }
 
     void recordCompletion(long latencyNanos, long nowNanos) {
         decayRates(nowNanos);
-        completionRate += 1 / RATE_TIME_CONSTANT_SECONDS;
+        completionRate += 1 / COMPLETION_TIME_CONSTANT_SECONDS;
         capacity = Math.max(capacity, completionRate);
         meanLatencySeconds += (latencyNanos / 1e9 - networkSeconds - meanLatencySeconds) / LATENCY_SAMPLE_COUNT;
-        if (remainingOverloadSeconds <= 0 && meanLatencySeconds >= SATURATED_LATENCY_SECONDS && hasExcessArrivals()) {
+        if (remainingOverloadSeconds <= 0
+                && meanLatencySeconds >= SATURATED_LATENCY_SECONDS
+                && arrivalRate > OVERLOAD_FACTOR * capacity) {
             remainingOverloadSeconds = CAPACITY_LIFETIME_SECONDS;
         }
     }
 
-    private boolean hasExcessArrivals() {
-        return arrivalRate > OVERLOAD_FACTOR * capacity;
+    /** Returns the duration of the current overload, or 0. */
+    double getOverloadSeconds() {
+        return remainingOverloadSeconds > 0 ? CAPACITY_LIFETIME_SECONDS - remainingOverloadSeconds : 0;
     }
 
     private void decayRates(long nowNanos) {
         double elapsedSeconds = (nowNanos - updateNanos) / 1e9;
         updateNanos = nowNanos;
-        double decay = Math.exp(-elapsedSeconds / RATE_TIME_CONSTANT_SECONDS);
-        arrivalRate *= decay;
-        completionRate *= decay;
-        remainingOverloadSeconds = hasExcessArrivals() ? remainingOverloadSeconds - elapsedSeconds : 0;
+        arrivalRate *= Math.exp(-elapsedSeconds / ARRIVAL_TIME_CONSTANT_SECONDS);
+        completionRate *= Math.exp(-elapsedSeconds / COMPLETION_TIME_CONSTANT_SECONDS);
+        remainingOverloadSeconds = arrivalRate > capacity ? remainingOverloadSeconds - elapsedSeconds : 0;
         if (remainingOverloadSeconds <= 0) {
             capacity /= 1 + elapsedSeconds / CAPACITY_LIFETIME_SECONDS;
         }

@@ -24,6 +24,9 @@ final class ReadQueue {
     /** A read that is refused after a shorter wait had little time, and proves no overload. */
     private static final long MIN_OVERLOAD_WAIT_NANOS = Duration.ofMillis(450).toNanos();
 
+    /** One full {@code /v1/batch} request. An idle broker does not know the capacity, so it lets this many late reads wait. */
+    private static final int MAX_UNCHECKED_LATE_READ_COUNT = 256;
+
     /** Running and waiting reads. A class may have as many as remain free. */
     private static final int MAX_READ_COUNT = 12_288;
 
@@ -96,6 +99,11 @@ final class ReadQueue {
             recordRefusal(reads, nowNanos);
         } else if (hasRoom(reads)) {
             startRead(reads, ticket, nowNanos);
+        } else if (ticket.isLate()
+                && reads.waitingCount > MAX_UNCHECKED_LATE_READ_COUNT
+                && allReads.isBacklogLongerThan(ticket.maxWaitNanos)) {
+            // The end of an outage releases its reads at once, which is no reason to shed later ones.
+            ticket.state = State.REFUSED;
         } else {
             queueRead(reads, ticket, nowNanos);
         }
@@ -103,13 +111,12 @@ final class ReadQueue {
 
     private void queueRead(ClassReads reads, ReadTicket ticket, long nowNanos) {
         ReadGroup bottleneck = findBottleneck(reads);
-        if (bottleneck.hasExcessBacklog(ticket.deadline.getTimeoutNanos() / 2, nowNanos)
-                && ticket.maxWaitNanos >= MIN_OVERLOAD_WAIT_NANOS) {
+        if (bottleneck.hasExcessBacklog(ticket.deadline.getTimeoutNanos() / 2, nowNanos)) {
             recordRefusal(reads, nowNanos);
         }
         boolean isShedding = bottleneck.isShedding(nowNanos);
         ticket.timeoutNanos = ticket.computeTimeoutNanos(isShedding);
-        ticket.sequenceNumber = ++nextSequenceNumber;
+        ticket.sequenceNumber = ++nextSequenceNumber * (isShedding ? -1 : 1);
         detachClass(reads);
         reads.waiting.add(ticket);
         reads.addWaitingRead(nowNanos);

@@ -31,7 +31,7 @@ final class ReadTicket {
 
     long startNanos;
 
-    /** The order of arrival among the reads that had to wait. */
+    /** Orders the waiting reads: the oldest first, but during shedding the newest. */
     long sequenceNumber;
 
     ReadTicket(ReadClass readClass, Deadline deadline, long nowNanos, Runnable stateListener) {
@@ -40,6 +40,11 @@ final class ReadTicket {
         this.stateListener = stateListener;
         offerNanos = nowNanos;
         maxWaitNanos = (deadline.getExpiryNanos() - nowNanos) / 2;
+    }
+
+    /** Returns true if the read has used a tenth of its timeout before the queue, as when it has waited for a snapshot. */
+    boolean isLate() {
+        return offerNanos - deadline.arrivalNanos() > deadline.getTimeoutNanos() / 10;
     }
 
     long computeTimeoutNanos(boolean isShedding) {

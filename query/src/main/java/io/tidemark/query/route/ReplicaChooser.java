@@ -22,7 +22,7 @@ final class ReplicaChooser {
     private static final int PENDING_QUERIES_PER_COST = 16;
 
     /** Replicas that together use more of one reader's cores than this share the batches that either could answer alone. */
-    private static final int MAX_PRIMARY_CPU_PERCENT = 50;
+    private static final int MAX_PRIMARY_CPU_PERCENT = 60;
 
     private static final int WARM_UP_COST = 128;
     private static final int SUSPECTED_COST = 1 << 18;

@@ -33,8 +33,8 @@ class ReadGroup {
     long lastRefusalNanos;
     private long backlogStartNanos;
 
-    ReadGroup(int minLimit, long nowNanos) {
-        limit = new ReadLimit(minLimit, nowNanos);
+    ReadGroup(ReadLimit limit, long nowNanos) {
+        this.limit = limit;
         lastRefusalNanos = nowNanos - Long.MAX_VALUE / 2;
     }
 

@@ -25,6 +25,7 @@ final class ReadLimit {
     private static final int LATENCY_SAMPLE_COUNT = 16;
 
     private final int minSize;
+    private final int minUnsaturatedSize;
     private long updateNanos;
     private double arrivalRate;
     private double completionRate;
@@ -36,15 +37,20 @@ final class ReadLimit {
     private double remainingOverloadSeconds;
     private double networkSeconds;
 
-    /** @param minSize the limit without any completion; half of it applies in an overload */
-    ReadLimit(int minSize, long nowNanos) {
+    /**
+     * @param minSize the limit without any completion; half of it applies in an overload
+     * @param minUnsaturatedSize the lowest limit unless the completed reads are slow
+     */
+    ReadLimit(int minSize, int minUnsaturatedSize, long nowNanos) {
+        this.minUnsaturatedSize = minUnsaturatedSize;
         this.minSize = minSize;
         updateNanos = nowNanos;
     }
 
     int getSize() {
         if (remainingOverloadSeconds <= 0) {
-            return minSize + (int) (completionRate * NORMAL_LATENCY_SECONDS + arrivalRate * networkSeconds);
+            int size = minSize + (int) (completionRate * NORMAL_LATENCY_SECONDS + arrivalRate * networkSeconds);
+            return meanLatencySeconds < SATURATED_LATENCY_SECONDS ? Math.max(minUnsaturatedSize, size) : size;
         }
         // Without the capacity, a cluster that cannot answer within the lower target would get ever fewer reads.
         double count = Math.min(

@@ -19,7 +19,10 @@ import java.util.function.LongSupplier;
  */
 final class ReadQueue {
     static final int MIN_CLASS_LIMIT = 16;
-    static final int MIN_SHARED_LIMIT = 48;
+    private static final int MIN_SATURATED_SHARED_LIMIT = 48;
+
+    /** At a low rate, the reads that wait for a stalled reader must not fill the shared limit. */
+    static final int MIN_SHARED_LIMIT = 256;
 
     /** A read that is refused after a shorter wait had little time, and proves no overload. */
     private static final long MIN_OVERLOAD_WAIT_NANOS = Duration.ofMillis(450).toNanos();
@@ -52,7 +55,7 @@ final class ReadQueue {
         long lastReadNanos;
 
         ClassReads(long nowNanos) {
-            super(MIN_CLASS_LIMIT, nowNanos);
+            super(new ReadLimit(MIN_CLASS_LIMIT, MIN_CLASS_LIMIT, nowNanos), nowNanos);
         }
     }
 
@@ -66,7 +69,7 @@ final class ReadQueue {
     /** @param networkNanos returns the time that a read spends in the network */
     ReadQueue(LongSupplier networkNanos, long nowNanos) {
         this.networkNanos = networkNanos;
-        allReads = new ReadGroup(MIN_SHARED_LIMIT, nowNanos);
+        allReads = new ReadGroup(new ReadLimit(MIN_SATURATED_SHARED_LIMIT, MIN_SHARED_LIMIT, nowNanos), nowNanos);
         lastSweepNanos = nowNanos;
     }
 

@@ -275,13 +275,15 @@ class ReadQueueTest {
 
     @Test
     void blockedReadsOfOtherCollectionsLeaveACollectionAnEqualShare() {
-        List<ReadTicket> blocked = Stream.of(1, 2, 3)
-                .flatMap(collectionId -> offerReads(collectionId, 100).stream())
+        server.roundTripNanos = 0;
+        List<ReadTicket> blocked = IntStream.range(10, 42)
+                .boxed()
+                .flatMap(collectionId -> offerReads(collectionId, 8).stream())
                 .toList();
         assertThat(queue.getRunningCount()).isEqualTo(ReadQueue.MIN_SHARED_LIMIT);
 
         List<ReadTicket> others = offerReads(4, 15);
-        assertThat(others).filteredOn(ReadTicket::isWaiting).hasSize(15 - ReadQueue.MIN_SHARED_LIMIT / 4);
+        assertThat(others).filteredOn(ReadTicket::isWaiting).hasSize(15 - ReadQueue.MIN_SHARED_LIMIT / 33);
         for (ReadTicket ticket : others) {
             assertThat(ticket.state).isEqualTo(ReadTicket.State.RUNNING);
             queue.finishRead(ticket, 0);

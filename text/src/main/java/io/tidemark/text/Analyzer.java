@@ -130,7 +130,11 @@ public final class Analyzer {
 
     private static byte[] copyToBuffer(ByteString utf8) {
         int paddedSize = utf8.size() + Long.BYTES;
-        byte[] buffer = paddedSize <= REUSED_BUFFER_BYTES ? BUFFERS.get() : new byte[paddedSize];
+        // A virtual thread ends with its request, so it would not reuse a buffer.
+        byte[] buffer =
+                paddedSize <= REUSED_BUFFER_BYTES && !Thread.currentThread().isVirtual()
+                        ? BUFFERS.get()
+                        : new byte[paddedSize];
         utf8.copyTo(buffer, 0);
         BitUtil.VH_LE_LONG.set(buffer, utf8.size(), 0L);
         return buffer;

@@ -25,14 +25,17 @@ public final class Embedding {
 
     private static final int MAX_REUSED_TEXT_BYTES = 4096;
     private static final ThreadLocal<DistinctTokenHashes> TOKEN_SETS =
-            ThreadLocal.withInitial(DistinctTokenHashes::new);
+            ThreadLocal.withInitial(() -> new DistinctTokenHashes(MAX_REUSED_TEXT_BYTES));
 
     private Embedding() {}
 
     /** Returns {@link #DIMENSION_COUNT} components in [-127, 127]; all are 0 if {@code utf8} has no token. */
     public static byte[] embedText(ByteString utf8) {
+        // A virtual thread ends with its request, so it would not reuse a set.
         DistinctTokenHashes tokens =
-                utf8.size() <= MAX_REUSED_TEXT_BYTES ? TOKEN_SETS.get() : new DistinctTokenHashes();
+                utf8.size() <= MAX_REUSED_TEXT_BYTES && !Thread.currentThread().isVirtual()
+                        ? TOKEN_SETS.get()
+                        : new DistinctTokenHashes(utf8.size());
         tokens.clearTokens(utf8.size());
         Analyzer.tokenizeStandard(utf8, tokens);
         int[] setBitCounts = new int[DIMENSION_COUNT];
@@ -85,22 +88,32 @@ public final class Embedding {
     private static final class DistinctTokenHashes implements TokenConsumer {
         private static final int SLOTS_PER_TOKEN = 4;
 
-        private static final int INITIAL_CAPACITY = 1024;
+        private static final int MAX_INITIAL_CAPACITY = 1024;
 
-        private long[] hashes = new long[INITIAL_CAPACITY];
+        private long[] hashes;
         /** Each token's offset in the high half and its length in the low half. */
-        private long[] slices = new long[INITIAL_CAPACITY];
+        private long[] slices;
         /** A token's index plus 1, or 0 for an empty slot. */
-        private int[] slots = new int[INITIAL_CAPACITY * SLOTS_PER_TOKEN];
+        private int[] slots;
 
         /** A short text uses only the first slots, so that few must be cleared. */
         private int slotCount;
 
         private int count;
 
+        DistinctTokenHashes(int maxTextLength) {
+            hashes = new long[computeCapacity(maxTextLength)];
+            slices = new long[hashes.length];
+            slots = new int[hashes.length * SLOTS_PER_TOKEN];
+        }
+
+        private static int computeCapacity(int textLength) {
+            return Integer.highestOneBit(Math.clamp(textLength, 8, MAX_INITIAL_CAPACITY));
+        }
+
         void clearTokens(int textLength) {
             count = 0;
-            slotCount = SLOTS_PER_TOKEN * Integer.highestOneBit(Math.clamp(textLength, 8, INITIAL_CAPACITY));
+            slotCount = SLOTS_PER_TOKEN * computeCapacity(textLength);
             Arrays.fill(slots, 0, slotCount, 0);
         }
 

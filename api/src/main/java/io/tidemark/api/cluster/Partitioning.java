@@ -3,7 +3,6 @@ package io.tidemark.api.cluster;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Collection;
-import java.util.stream.IntStream;
 
 /** Maps documents to partitions. Stored data depends on this mapping, so it never changes. */
 public final class Partitioning {
@@ -15,9 +14,11 @@ public final class Partitioning {
     }
 
     public static int[] listPartitions(Collection collection, int clusterPartitionCount) {
-        return IntStream.range(0, collection.getPartitionCount())
-                .map(offset -> getPartitionAt(collection, offset, clusterPartitionCount))
-                .toArray();
+        int[] partitions = new int[collection.getPartitionCount()];
+        for (int offset = 0; offset < partitions.length; offset++) {
+            partitions[offset] = getPartitionAt(collection, offset, clusterPartitionCount);
+        }
+        return partitions;
     }
 
     public static boolean hasPartition(Collection collection, int partition, int clusterPartitionCount) {

@@ -12,10 +12,8 @@ import io.tidemark.api.proto.StoredDocuments;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToLongBiFunction;
 
@@ -165,14 +163,18 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields, int searchedFie
 
     /** Keeps the documents before the first id that some reader did not read. */
     private static Batch orderDocuments(StoredDocuments stored, List<ByteString> ids) {
-        Map<ByteString, StoredDocument> documentsById = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
-        stored.getDocumentsList().forEach(document -> documentsById.put(document.getId(), document));
         int readIdCount = ids.size() - stored.getUnreadIdCount();
-        return new Batch(
-                ids.subList(0, readIdCount).stream()
-                        .map(documentsById::get)
-                        .filter(Objects::nonNull)
-                        .toList(),
-                readIdCount);
+        // A round has few ids, and each reader returns its documents in their order.
+        List<StoredDocument> documents = new ArrayList<>(stored.getDocumentsList());
+        int orderedCount = 0;
+        for (ByteString id : ids.subList(0, readIdCount)) {
+            for (int index = orderedCount; index < documents.size(); index++) {
+                if (documents.get(index).getId().equals(id)) {
+                    Collections.swap(documents, orderedCount++, index);
+                    break;
+                }
+            }
+        }
+        return new Batch(documents.subList(0, orderedCount), readIdCount);
     }
 }

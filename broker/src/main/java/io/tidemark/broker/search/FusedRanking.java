@@ -30,9 +30,9 @@ final class FusedRanking extends AbstractList<RankedHit> {
 
     FusedRanking(List<LaneHit> keywordHits, List<LaneHit> vectorHits, LaneWeights weights) {
         keywordCount = keywordHits.size();
-        hits = keywordHits.toArray(new LaneHit[keywordCount + vectorHits.size()]);
-        for (int index = 0; index < vectorHits.size(); index++) {
-            hits[keywordCount + index] = vectorHits.get(index);
+        hits = new LaneHit[keywordCount + vectorHits.size()];
+        for (int entry = 0; entry < hits.length; entry++) {
+            hits[entry] = entry < keywordCount ? keywordHits.get(entry) : vectorHits.get(entry - keywordCount);
         }
         vectorRanks = new int[hits.length];
         scores = new float[hits.length];

@@ -18,7 +18,6 @@ import io.tidemark.query.merge.ResultMerger;
 import io.tidemark.query.proof.CandidateProof;
 import io.tidemark.query.proof.KeywordProbe;
 import io.tidemark.text.Embedding;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -140,8 +139,7 @@ final class LaneRanking {
         }
         omitsMatches = response.getHits().getOmitsMatches();
         Ranking<LaneHit> ranking = ResultMerger.getRanking(response.getHits());
-        return createResult(
-                ranking.hasTopElements(hitCount) ? new ArrayList<>(ranking.elements()) : repeatAtFullDepth(), response);
+        return createResult(ranking.hasTopElements(hitCount) ? ranking.elements() : repeatAtFullDepth(), response);
     }
 
     private List<LaneHit> repeatAtFullDepth() {
@@ -152,7 +150,7 @@ final class LaneRanking {
         ReaderResponse response =
                 startRound(query.clearPartitionCount().clearFieldProbes()).awaitResult();
         omitsMatches = response.getHits().getOmitsMatches();
-        return new ArrayList<>(ResultMerger.getRanking(response.getHits()).elements());
+        return ResultMerger.getRanking(response.getHits()).elements();
     }
 
     private PendingQuery startRound(ReaderRequest.Builder request) {

@@ -1,5 +1,6 @@
 package io.tidemark.broker.search;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
@@ -83,7 +84,7 @@ public final class SearchService {
         timer.finishStage("rank");
         List<RankedHit> hits = ranking.hits();
         List<StoredDocument> documents = new DocumentFetcher(read, options.getFetchedFields(), request.textFieldMask())
-                .fetchDocuments(hits.stream().map(RankedHit::id).toList(), memory);
+                .fetchDocuments(Lists.transform(hits, RankedHit::id), memory);
         checkDocuments(hits, documents, position.snapshotTs());
         timer.finishStage("fetch");
         List<HitAnnotation> annotations = HitAnnotator.annotateHits(

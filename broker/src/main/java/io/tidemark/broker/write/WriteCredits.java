@@ -27,6 +27,9 @@ final class WriteCredits {
     /** Readers report their progress no more often than this under load. */
     private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** Applies while credits suffice, because an update visits every collection with a write in flight. */
+    private static final long MAX_UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
     /** Several batch intervals, and less than a change of leader. */
     private static final long LOG_STALL_NANOS = PartitionCredits.TARGET_DELAY_NANOS / 2;
 
@@ -151,11 +154,15 @@ final class WriteCredits {
         private boolean tryAdmit(long nowNanos) {
             for (Map.Entry<Integer, Long> entry : cost.bytesByPartition().entrySet()) {
                 PartitionCredits credits = getCredits(entry.getKey(), nowNanos);
+                boolean hasCredits = credits.canAdmit(cost.flow(), entry.getValue());
                 // While requests wait, only the poll returns credits, so that a new request cannot take them first.
-                if (!isPolling && nowNanos - credits.getUpdateNanos() >= UPDATE_INTERVAL_NANOS) {
+                if (!isPolling
+                        && nowNanos - credits.getUpdateNanos()
+                                >= (hasCredits ? MAX_UPDATE_INTERVAL_NANOS : UPDATE_INTERVAL_NANOS)) {
                     credits.updateCredits(nowNanos);
+                    hasCredits = credits.canAdmit(cost.flow(), entry.getValue());
                 }
-                if (!credits.canAdmit(cost.flow(), entry.getValue())) {
+                if (!hasCredits) {
                     blockingPartition = entry.getKey();
                     return false;
                 }

@@ -49,12 +49,12 @@ public final class HttpEngine implements SearchEngine, AutoCloseable {
 
     @Override
     public long write(String collection, WriteRequest request) {
-        return writes.sendCall(collection, request, WriteResponse.class).commitTs();
+        return Json.MAPPER.readValue(writes.sendCall(collection, request), WriteResponse.class).commitTs();
     }
 
     @Override
     public SearchResponse search(String collection, SearchRequest request) {
-        return searches.sendCall(collection, request, SearchResponse.class);
+        return LazyHits.parseResponse(searches.sendCall(collection, request));
     }
 
     @Override
@@ -72,7 +72,8 @@ public final class HttpEngine implements SearchEngine, AutoCloseable {
             this.pathSuffix = pathSuffix;
         }
 
-        <T> T sendCall(String collection, Object request, Class<T> responseType) {
+        /** Returns the body of a successful response. */
+byte[] sendCall(String collection, Object request) {
             String path = "/v1/collections/" + collection + pathSuffix;
             byte[] body = Json.MAPPER.writeValueAsBytes(request);
             Response response = usesBatches && body.length <= BatchSender.MAX_BODY_BYTES
@@ -87,7 +88,7 @@ public final class HttpEngine implements SearchEngine, AutoCloseable {
                                 .error(),
                         null);
             }
-            return Json.MAPPER.readValue(response.body(), responseType);
+            return response.body();
         }
     }
 }

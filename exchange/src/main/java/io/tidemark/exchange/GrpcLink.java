@@ -1,5 +1,6 @@
 package io.tidemark.exchange;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -13,19 +14,19 @@ import io.tidemark.api.proto.MergerServiceGrpc;
 import io.tidemark.api.proto.ReaderServiceGrpc;
 import io.tidemark.query.stream.Link;
 import io.tidemark.query.stream.Peer;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Peer}'s gRPC stream. A virtual thread sends, so the batches of all threads that run before it leave in one message. */
+/** A {@link Peer}'s gRPC stream. A caller sends its batches itself, unless another thread is sending and takes them along. */
 public final class GrpcLink implements Link {
     private static final int INBOUND_MESSAGE_WINDOW = 64;
 
     private final MethodDescriptor<ExchangeRequest, ExchangeResponse> method;
     private final Supplier<Channel> channelSupplier;
     private final Peer peer;
-    private final Thread sender = Thread.ofVirtual().unstarted(this::runSender);
+    private final Executor sender = MoreExecutors.newSequentialExecutor(MoreExecutors.directExecutor());
 
     // Guarded by this.
     private @Nullable ClientCall<ExchangeRequest, ExchangeResponse> call;
@@ -40,11 +41,7 @@ public final class GrpcLink implements Link {
     }
 
     public static Link.Factory createFactory(Function<String, ? extends Channel> channelsByAddress) {
-        return (role, address, peer) -> {
-            GrpcLink link = new GrpcLink(role, () -> channelsByAddress.apply(address), peer);
-            link.sender.start();
-            return link;
-        };
+        return (role, address, peer) -> new GrpcLink(role, () -> channelsByAddress.apply(address), peer);
     }
 
     @Override
@@ -69,7 +66,7 @@ public final class GrpcLink implements Link {
 
     @Override
     public void requestSend() {
-        LockSupport.unpark(sender);
+        sender.execute(this::sendMessages);
     }
 
     @Override
@@ -79,32 +76,29 @@ public final class GrpcLink implements Link {
             isClosed = true;
             closing = call;
         }
-        requestSend();
         if (closing != null) {
             closing.cancel("The broker no longer uses this node", null);
         }
     }
 
-    private void runSender() {
+    private void sendMessages() {
         while (true) {
             ClientCall<ExchangeRequest, ExchangeResponse> current;
             ExchangeRequest message;
             synchronized (this) {
-                if (isClosed) {
-                    return;
-                }
                 current = call;
-                message = isCallStarted && current != null && current.isReady() ? peer.takeMessage() : null;
+                message =
+                        isCallStarted && !isClosed && current != null && current.isReady() ? peer.takeMessage() : null;
             }
             if (current == null || message == null) {
-                LockSupport.park();
-                continue;
+                return;
             }
             try {
                 current.sendMessage(message);
             } catch (RuntimeException e) {
                 // Usually close() has cancelled the stream. Cancelling is idempotent, and onClose fails the batches.
                 current.cancel("Cannot send a message", e);
+                return;
             }
         }
     }

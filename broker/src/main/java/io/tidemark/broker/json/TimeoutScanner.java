@@ -11,15 +11,7 @@ public final class TimeoutScanner {
     private static final byte[] FIELD_NAME = "timeout_ms".getBytes(US_ASCII);
     private static final int UNICODE_ESCAPE_LENGTH = 6;
 
-    /** Below the size from which {@code LargeRequestParser} queues a body. */
-    private static final int MIN_SCANNED_BYTES = 16 << 10;
-
     private TimeoutScanner() {}
-
-    /** As {@link #findTimeoutMs}, but returns the longest timeout for a body that is too small to wait for a parser. */
-    public static int boundTimeoutMs(byte[] body, int defaultTimeoutMs) {
-        return body.length < MIN_SCANNED_BYTES ? Limits.MAX_TIMEOUT_MS : findTimeoutMs(body, defaultTimeoutMs);
-    }
 
     /** Validates nothing. Returns the longest timeout if the value is invalid. */
     public static int findTimeoutMs(byte[] body, int defaultTimeoutMs) {

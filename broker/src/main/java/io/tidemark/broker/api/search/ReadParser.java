@@ -28,7 +28,7 @@ public final class ReadParser {
 
     /** Returns a timeout that is no shorter than that of the parsed search or get. */
     public static int scanTimeoutMs(byte[] body) {
-        return TimeoutScanner.boundTimeoutMs(body, DEFAULT_TIMEOUT_MS);
+        return TimeoutScanner.findTimeoutMs(body, DEFAULT_TIMEOUT_MS);
     }
 
     public static ScanRequest parseScan(byte[] body) {

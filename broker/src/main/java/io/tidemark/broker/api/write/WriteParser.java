@@ -51,7 +51,7 @@ public final class WriteParser {
 
     /** Returns a timeout that is no shorter than that of the parsed write. */
     public static int scanTimeoutMs(byte[] body, int defaultTimeoutMs) {
-        return TimeoutScanner.boundTimeoutMs(body, defaultTimeoutMs);
+        return TimeoutScanner.findTimeoutMs(body, defaultTimeoutMs);
     }
 
     private WriteRequest readWrite(int defaultTimeoutMs, OptionalLong defaultDeadlineTs) {

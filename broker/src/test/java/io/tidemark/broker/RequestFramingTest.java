@@ -1,26 +1,20 @@
 package io.tidemark.broker;
 
-import java.nio.channels.SelectionKey;
-
-import java.nio.channels.Selector;
-
-import java.nio.channels.SocketChannel;
-
-import java.nio.ByteBuffer;
-
-import java.net.InetSocketAddress;
-
-import com.google.common.util.concurrent.Uninterruptibles;
-
-import java.util.concurrent.CountDownLatch;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -110,67 +104,95 @@ class RequestFramingTest extends BrokerFixture {
     }
 
     @Test
-  void refusesAnOversizedOrMalformedHead() throws IOException {
-    assertThat(findStatuses("GET /" + "a".repeat(5_000))).containsExactly("414");
-    assertThat(findStatuses(WRITE + "Name: " + "a".repeat(17_000))).containsExactly("431");
-    assertThat(findStatuses(WRITE + "Host: localhost\r\n\r\n")).containsExactly("400");
-    assertThat(findStatuses(LAST_REQUEST.replace("\r", ""))).containsExactly("400");
-    assertThat(findStatuses(LAST_REQUEST.replace("/healthz", "/healthz?a=%zz"))).containsExactly("400");
-  }
-
-  @Test
-  void acceptsAnAbsoluteUrl() throws IOException {
-    assertThat(findStatuses(LAST_REQUEST.replace("/healthz", "http://localhost/healthz"))).containsExactly("200");
-  }
-
-  @Test
-  void answersPipelinedRequestsInOrderAfterTheInputHasEnded() throws IOException {
-    String body = "Content-Length: 2\r\n\r\n{}";
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), broker.getHttpPort())) {
-      socket.setSoTimeout(30_000);
-      socket.getOutputStream().write((WRITE + body + REFUSED + body).repeat(100).getBytes(UTF_8));
-      socket.shutdownOutput();
-      String responses = new String(socket.getInputStream().readAllBytes(), UTF_8);
-
-      assertThat(STATUS_LINE.matcher(responses).results().map(match -> match.group(1)).collect(Collectors.joining())).isEqualTo("200404".repeat(100));
+    void refusesAnOversizedOrMalformedHead() throws IOException {
+        assertThat(findStatuses("GET /" + "a".repeat(5_000))).containsExactly("414");
+        assertThat(findStatuses(WRITE + "Name: " + "a".repeat(17_000))).containsExactly("431");
+        assertThat(findStatuses(WRITE + "Host: localhost\r\n\r\n")).containsExactly("400");
+        assertThat(findStatuses(LAST_REQUEST.replace("\r", ""))).containsExactly("400");
+        assertThat(findStatuses(LAST_REQUEST.replace("/healthz", "/healthz?a=%zz")))
+                .containsExactly("400");
     }
-  }
 
-  @Test
-  void neverRunsATruncatedWrite() throws IOException {
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), broker.getHttpPort())) {
-      socket.setSoTimeout(30_000);
-      socket.getOutputStream().write((WRITE + "Content-Length: 3\r\n\r\n{}").getBytes(UTF_8));
-      socket.shutdownOutput();
-
-      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
-      assertThat(log.changes).isEmpty();
+    @Test
+    void acceptsAnAbsoluteUrl() throws IOException {
+        assertThat(findStatuses(LAST_REQUEST.replace("/healthz", "http://localhost/healthz")))
+                .containsExactly("200");
     }
-  }
 
-  @Test
-  void leavesPipelinedRequestsInTheSocketWhileOneRuns() throws Exception {
-    CountDownLatch commit = new CountDownLatch(1);
-    log.appendAction = () -> Uninterruptibles.awaitUninterruptibly(commit);
-    try (SocketChannel socket = SocketChannel.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), broker.getHttpPort()));
-         Selector selector = Selector.open()) {
-      socket.write(UTF_8.encode(WRITE + "Content-Length: 2\r\n\r\n{}"));
-      socket.configureBlocking(false).register(selector, SelectionKey.OP_WRITE);
-      byte[] requests = LAST_REQUEST.repeat(10_000).getBytes(UTF_8);
-      // Exceeds the kernel's largest send and receive buffers together.
-      long maxBytes = 64 << 20;
-      long sentBytes = 0;
-      while (sentBytes < maxBytes && selector.select(_ -> {}, 500) > 0) {
-        sentBytes += socket.write(ByteBuffer.wrap(requests));
-      }
+    @Test
+    void answersPipelinedRequestsInOrderAfterTheInputHasEnded() throws IOException {
+        String body = "Content-Length: 2\r\n\r\n{}";
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), broker.getHttpPort())) {
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream()
+                    .write((WRITE + body + REFUSED + body).repeat(100).getBytes(UTF_8));
+            socket.shutdownOutput();
+            String responses = new String(socket.getInputStream().readAllBytes(), UTF_8);
 
-      assertThat(sentBytes).isLessThan(maxBytes);
-    } finally {
-      commit.countDown();
+            assertThat(STATUS_LINE
+                            .matcher(responses)
+                            .results()
+                            .map(match -> match.group(1))
+                            .collect(Collectors.joining()))
+                    .isEqualTo("200404".repeat(100));
+        }
     }
-  }
 
-  private List<String> findStatuses(String requests) throws IOException {
+    @Test
+    void sendsALargeResponseAfterTheInputHasEnded() throws IOException {
+        int attributeBytes = 4 << 20;
+        long commitTs = writeDocuments(
+                List.of(Map.of("id", "a", "text", "", "attributes", Map.of("note", "n".repeat(attributeBytes)))));
+        String body = "{\"ids\": [\"a\"], \"timeout_ms\": 30000, \"min_ts\": " + commitTs + "}";
+        try (Socket socket = new Socket()) {
+            socket.setReceiveBufferSize(16 << 10);
+            socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), broker.getHttpPort()));
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream()
+                    .write((WRITE.replace("/write", "/get") + "Content-Length: " + body.length() + "\r\n\r\n" + body)
+                            .getBytes(UTF_8));
+            socket.shutdownOutput();
+
+            assertThat(socket.getInputStream().readAllBytes().length).isGreaterThan(attributeBytes);
+        }
+    }
+
+    @Test
+    void neverRunsATruncatedWrite() throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), broker.getHttpPort())) {
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream().write((WRITE + "Content-Length: 3\r\n\r\n{}").getBytes(UTF_8));
+            socket.shutdownOutput();
+
+            assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+            assertThat(log.changes).isEmpty();
+        }
+    }
+
+    @Test
+    void leavesPipelinedRequestsInTheSocketWhileOneRuns() throws Exception {
+        CountDownLatch commit = new CountDownLatch(1);
+        log.appendAction = () -> Uninterruptibles.awaitUninterruptibly(commit);
+        try (SocketChannel socket = SocketChannel.open(
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), broker.getHttpPort()));
+                Selector selector = Selector.open()) {
+            socket.write(UTF_8.encode(WRITE + "Content-Length: 2\r\n\r\n{}"));
+            socket.configureBlocking(false).register(selector, SelectionKey.OP_WRITE);
+            byte[] requests = LAST_REQUEST.repeat(10_000).getBytes(UTF_8);
+            // Exceeds the kernel's largest send and receive buffers together.
+            long maxBytes = 64 << 20;
+            long sentBytes = 0;
+            while (sentBytes < maxBytes && selector.select(_ -> {}, 500) > 0) {
+                sentBytes += socket.write(ByteBuffer.wrap(requests));
+            }
+
+            assertThat(sentBytes).isLessThan(maxBytes);
+        } finally {
+            commit.countDown();
+        }
+    }
+
+    private List<String> findStatuses(String requests) throws IOException {
         return STATUS_LINE
                 .matcher(readUntilClosed(requests))
                 .results()

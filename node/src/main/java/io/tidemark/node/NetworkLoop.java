@@ -55,7 +55,10 @@ public final class NetworkLoop extends SingleThreadIoEventLoop {
     }
 
     public static IoHandlerFactory createIoFactory() {
-        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return Epoll.isAvailable()
+                ? executor ->
+                        new PersistentEpollHandler(EpollIoHandler.newFactory().newHandler(executor))
+                : NioIoHandler.newFactory();
     }
 
     public static Class<? extends SocketChannel> getChannelType() {

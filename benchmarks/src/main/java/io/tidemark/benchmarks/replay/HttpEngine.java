@@ -49,7 +49,9 @@ public final class HttpEngine implements SearchEngine, AutoCloseable {
 
     @Override
     public long write(String collection, WriteRequest request) {
-        return Json.MAPPER.readValue(writes.sendCall(collection, request), WriteResponse.class).commitTs();
+        return Json.MAPPER
+                .readValue(writes.sendCall(collection, request), WriteResponse.class)
+                .commitTs();
     }
 
     @Override
@@ -73,7 +75,7 @@ public final class HttpEngine implements SearchEngine, AutoCloseable {
         }
 
         /** Returns the body of a successful response. */
-byte[] sendCall(String collection, Object request) {
+        byte[] sendCall(String collection, Object request) {
             String path = "/v1/collections/" + collection + pathSuffix;
             byte[] body = Json.MAPPER.writeValueAsBytes(request);
             Response response = usesBatches && body.length <= BatchSender.MAX_BODY_BYTES

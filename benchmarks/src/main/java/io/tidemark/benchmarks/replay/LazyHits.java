@@ -20,7 +20,8 @@ final class LazyHits extends ForwardingList<Hit> {
     private final Supplier<List<Hit>> hits;
 
     private LazyHits(byte[] body) {
-        hits = Suppliers.memoize(() -> Json.MAPPER.readValue(body, SearchResponse.class).hits());
+        hits = Suppliers.memoize(
+                () -> Json.MAPPER.readValue(body, SearchResponse.class).hits());
     }
 
     static SearchResponse parseResponse(byte[] body) {
@@ -31,7 +32,16 @@ final class LazyHits extends ForwardingList<Hit> {
         }
         head[head.length - 1] = '}';
         SearchResponse response = Json.MAPPER.readValue(head, SearchResponse.class);
-        return new SearchResponse(response.snapshotTs(), response.manifestVersion(), response.nextCursor(), new LazyHits(body), response.windowExhausted(), response.matchCount(), response.facets(), response.explain(), response.unknownFields());
+        return new SearchResponse(
+                response.snapshotTs(),
+                response.manifestVersion(),
+                response.nextCursor(),
+                new LazyHits(body),
+                response.windowExhausted(),
+                response.matchCount(),
+                response.facets(),
+                response.explain(),
+                response.unknownFields());
     }
 
     @Override

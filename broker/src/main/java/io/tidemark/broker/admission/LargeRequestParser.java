@@ -24,7 +24,7 @@ import java.util.function.Supplier;
  */
 public final class LargeRequestParser {
     /** Smaller inputs take less time than the change of threads. */
-    private static final int MIN_JSON_BYTES = 32 << 10;
+    public static final int MIN_JSON_BYTES = 32 << 10;
 
     private static final int MIN_TEXT_BYTES = 4 << 10;
     private static final int MIN_PAGE_BYTES = 16 << 10;

@@ -1,9 +1,12 @@
 package io.tidemark.broker.http;
 
+import io.tidemark.api.Limits;
+import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.query.Deadline;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,11 @@ public record BodyParser<R>(
         public synchronized void close() {
             isClosed = true;
         }
+    }
+
+    /** Returns the timeout that applies until {@code body} is parsed. Only a body that can wait for a parser is scanned. */
+    public static int boundTimeoutMs(byte[] body, ToIntFunction<byte[]> scanner) {
+        return body.length < LargeRequestParser.MIN_JSON_BYTES ? Limits.MAX_TIMEOUT_MS : scanner.applyAsInt(body);
     }
 
     /** {@code parseDeadline} applies until the request is parsed, and must not precede the request's own deadline. */

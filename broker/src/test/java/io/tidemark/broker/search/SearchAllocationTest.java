@@ -42,11 +42,15 @@ class SearchAllocationTest {
                 .mapToObj(index -> "\"a" + index + "\":" + values.get(index % values.size()))
                 .collect(Collectors.joining(",", "{\"upserts\":[{\"id\":\"a\",\"text\":\"\",\"attributes\":{", "}}]}"));
         StoredDocument document = StoredDocument.newBuilder()
-                .setAttributes(WriteParser.parseWrite(write.getBytes(UTF_8)).operations().getFirst().getAttributes())
+                .setAttributes(WriteParser.parseWrite(write.getBytes(UTF_8))
+                        .operations()
+                        .getFirst()
+                        .getAttributes())
                 .build();
         JsonBody body = json -> DocumentWriter.writeDocument(json, document, FieldSelection.ALL, "vector");
 
-        assertThat(measureAllocation(() -> body.writeObject(OutputStream.nullOutputStream()))).isBetween(1L, 100L * attributeCount);
+        assertThat(measureAllocation(() -> body.writeObject(OutputStream.nullOutputStream())))
+                .isBetween(1L, 100L * attributeCount);
     }
 
     /** The first run loads the classes. */

@@ -31,7 +31,10 @@ public final class ReadRunner {
         BodyParser<R> bodyParser = new BodyParser<>(
                 parser, sizeEstimator, request -> exchange.createDeadline(timeoutMsGetter.applyAsInt(request)));
         var parsed = bodyParser.parseBody(
-                exchange, body, LargeRequestParser::parseJson, exchange.createDeadline(ReadParser.scanTimeoutMs(body)));
+                exchange,
+                body,
+                LargeRequestParser::parseJson,
+                exchange.createDeadline(BodyParser.boundTimeoutMs(body, ReadParser::scanTimeoutMs)));
         Deadline deadline = parsed.deadline();
         try {
             return reader.apply(parsed.request(), deadline);

@@ -60,7 +60,9 @@ public record WriteRoutes(
                 exchange,
                 body,
                 LargeRequestParser::parseWrite,
-                new Deadline(arrivalNanos, WriteParser.scanTimeoutMs(body, timeoutMs)));
+                new Deadline(
+                        arrivalNanos,
+                        BodyParser.boundTimeoutMs(body, content -> WriteParser.scanTimeoutMs(content, timeoutMs))));
         long commitTs = new PatchGuard(view, collections, writes, documents)
                 .commitWrite(name, parsed.request(), parsed.deadline(), exchange.memory());
         return json -> json.writeNumberProperty("commit_ts", commitTs);

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             PinnedCursorsScenario.class,
             DeltaBacklogScenario.class,
             OverloadScenario.class,
+            SurgeScenario.class,
             ReaderKillScenario.class
         })
 public final class FailureCommand {}

@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks.failure;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.benchmarks.goodput.AnswerSampler;
 import io.tidemark.benchmarks.goodput.CpuMonitor;
 import io.tidemark.benchmarks.goodput.Gate;
@@ -30,7 +31,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -79,6 +82,10 @@ final class Traffic implements ReplayListener {
     private volatile Predicate<QueryLabels> isDependent = _ -> false;
     private volatile LatencyDistribution independentStaleness = new LatencyDistribution();
     private volatile boolean isStopped;
+    private List<ReplayListener> allListeners = List.of();
+
+    /** Ends the arrivals of the current replay, without waiting for its requests. */
+    private Runnable arrivalStopper = () -> {};
 
     /** @param expectedDuration the time over which the checked answers are spread */
     Traffic(Testbed testbed, Verdict verdict, double queryRate, Duration expectedDuration) throws IOException {
@@ -98,13 +105,35 @@ final class Traffic implements ReplayListener {
 
     /** @param ownQueryRate the part of the query rate that the scenario sends itself */
     void startReplay(double ownQueryRate, List<ReplayListener> listeners) {
-        List<ReplayListener> allListeners = Stream.concat(Stream.of(this, testbed.mirrorListener), listeners.stream())
+        allListeners = Stream.concat(Stream.of(this, testbed.mirrorListener), listeners.stream())
                 .toList();
-        double writeRate = testbed.replayer.computeWriteRate(queryRate);
-        background.submitTask(() -> testbed.replayer.replayWorkload(
-                queryRate - ownQueryRate, writeRate, MAX_DURATION, allListeners, () -> isStopped));
+        startArrivals(queryRate - ownQueryRate, testbed.replayer.computeWriteRate(queryRate));
         background.submitTask(this::sampleStatus);
         Testbed.waitFor(SETTLE_DURATION);
+    }
+
+    /** Continues the replay at {@code newQueryRate} without a gap. */
+    void changeRate(double newQueryRate) {
+        arrivalStopper.run();
+        startArrivals(newQueryRate, testbed.replayer.computeWriteRate(newQueryRate));
+    }
+
+    private void startArrivals(double replayedQueryRate, double writeRate) {
+        AtomicBoolean isReplaced = new AtomicBoolean();
+        // The queries and the writes.
+        CountDownLatch runningStreams = new CountDownLatch(2);
+        arrivalStopper = () -> {
+            isReplaced.set(true);
+            Uninterruptibles.awaitUninterruptibly(runningStreams);
+        };
+        background.submitTask(() ->
+                testbed.replayer.replayWorkload(replayedQueryRate, writeRate, MAX_DURATION, allListeners, () -> {
+                    boolean hasEnded = isStopped || isReplaced.get();
+                    if (hasEnded) {
+                        runningStreams.countDown();
+                    }
+                    return hasEnded;
+                }));
     }
 
     /** Leaves the matching queries out of the phases' figures. Their answers and the 2 s staleness gate are still checked. */

@@ -198,7 +198,9 @@ final class SimulatedSearch {
     private StoredDocuments.Builder fetchDocuments(FetchRequest fetch, BitSet partitions) {
         StoredDocuments.Builder documents = StoredDocuments.newBuilder();
         for (int i = 0; i < fetch.getIdsCount(); i++) {
-            if (partitions.get(fetch.getPartitions(i))) {
+            // A broker's warm-up fetches an id that no search has returned.
+            if (partitions.get(fetch.getPartitions(i))
+                    && fetch.getIds(i).toStringUtf8().startsWith(ID_PREFIX)) {
                 long ticket = Long.parseLong(
                         fetch.getIds(i).substring(ID_PREFIX.length()).toStringUtf8());
                 Operation sample = sampleDocuments.get(Math.floorMod(ticket, SAMPLE_DOCUMENT_COUNT));

@@ -44,13 +44,17 @@ public final class HedgePolicy {
         credit = Math.min(MAX_CREDIT, credit + resultCount);
     }
 
+    synchronized boolean hasBudget() {
+        return credit >= RESULTS_PER_RETRY;
+    }
+
     /** Returns true if the queries may be sent to another target. Those of a failed target are exempt, because it does no work. */
     synchronized boolean tryRepeatQueries(int queryCount, boolean hasTargetFailed) {
         if (hasTargetFailed) {
             recordFailover();
             return true;
         }
-        if (credit < RESULTS_PER_RETRY) {
+        if (!hasBudget()) {
             return false;
         }
         credit -= queryCount * RESULTS_PER_RETRY;

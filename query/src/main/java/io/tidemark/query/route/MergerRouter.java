@@ -189,14 +189,17 @@ public final class MergerRouter implements Router {
         }
         long nowNanos = scheduler.readNanos();
         List<Route> routes = List.of();
+        int cost = queryCount;
         if (isSilent(peer, HEDGE_DELAY_NANOS, nowNanos)) {
             peer.markSuspected();
             routes = chooseRoutes(scope, isAllowed);
         } else if (waitNanos >= timeoutNanos / FAILOVER_TIMEOUT_DIVISOR && isAllowed.test(localMerger)) {
             routes = List.of(new Route(localMerger, scope.partitions()));
+            // A merger that sends heartbeats has passed the batch on, so each of its readers would search twice.
+            cost *= scope.partitions().cardinality();
         }
         return !routes.isEmpty()
-                        && readers.getHedgePolicy(scope.lane()).tryRepeatQueries(queryCount, peer.hasFailed(nowNanos))
+                        && readers.getHedgePolicy(scope.lane()).tryRepeatQueries(cost, peer.hasFailed(nowNanos))
                 ? routes
                 : List.of();
     }

@@ -89,15 +89,18 @@ public final class ReaderPeer extends Peer {
     }
 
     /** Lets the reader hold back progress for {@code intervalMs}, or for ever, unless a response can carry it. */
-    synchronized void setProgressInterval(int intervalMs) {
-        if (intervalMs != progressIntervalMs) {
+    void setProgressInterval(int intervalMs) {
+        synchronized (this) {
+            if (intervalMs == progressIntervalMs) {
+                return;
+            }
             if (progressIntervalMs == UNSUBSCRIBED) {
                 subscriptionNanos = scheduler.readNanos();
             }
             progressIntervalMs = intervalMs;
             hasUnsentDemand = true;
-            flushBatches();
         }
+        flushBatches();
     }
 
     /**
@@ -105,12 +108,17 @@ public final class ReaderPeer extends Peer {
      *
      * @param acceptsRelay whether progress that a merger relays is soon enough
      */
-    synchronized void requestProgress(long targetTs, boolean acceptsRelay) {
-        if (progressIntervalMs != 0 && targetTs > awaitedTs && !(acceptsRelay && progressIntervalMs == UNSUBSCRIBED)) {
+    void requestProgress(long targetTs, boolean acceptsRelay) {
+        synchronized (this) {
+            if (progressIntervalMs == 0
+                    || targetTs <= awaitedTs
+                    || (acceptsRelay && progressIntervalMs == UNSUBSCRIBED)) {
+                return;
+            }
             awaitedTs = targetTs;
             hasUnsentDemand = true;
-            flushBatches();
         }
+        flushBatches();
     }
 
     /** Reports only first-hand contact, so that two mergers cannot keep a dead reader alive for each other. */

@@ -46,6 +46,9 @@ public record ReaderRouter(ReaderPool pool, Scheduler scheduler) implements Rout
         if (reader.getSilenceNanos(nowNanos) >= getHedgeDelayNanos(scope.lane(), timeoutNanos)) {
             reader.markSuspected();
         }
+        if (!reader.hasFailed(nowNanos) && !pool.getHedgePolicy(scope.lane()).hasBudget()) {
+            return List.of();
+        }
         // A cold reader loses to a slow one, and each query costs it many times the CPU.
         boolean allowsColdReader = !reader.isResponsive(nowNanos)
                 || reader.getSlowStart().isCold(nowNanos)

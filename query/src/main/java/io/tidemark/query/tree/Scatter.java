@@ -333,17 +333,12 @@ final class Scatter {
             return;
         }
         BatchScope scope = batch.scope().withPartitions(attempt.route.partitions());
-        List<Attempt> overlapping = attempts.stream()
-                .filter(other -> other.pendingQueries.intersects(queries)
-                        && other.route.partitions().intersects(scope.partitions()))
-                .toList();
+        Predicate<BatchTarget> lacksCopy = target -> attempts.stream()
+                .noneMatch(other -> other.route.target().equals(target)
+                        && other.pendingQueries.intersects(queries)
+                        && other.route.partitions().intersects(scope.partitions()));
         List<Route> routes = router.chooseHedgeRoutes(
-                scope,
-                queries.cardinality(),
-                attempt.route.target(),
-                waitNanos,
-                timeoutNanos,
-                excludeTargets(overlapping));
+                scope, queries.cardinality(), attempt.route.target(), waitNanos, timeoutNanos, lacksCopy);
         if (routes.isEmpty()) {
             diagnosis.detectOutages(scope, nowNanos);
         } else {

@@ -132,6 +132,32 @@ class QueryTreeTrafficTest {
     }
 
     @Test
+    void eachReaderSearchesOneOfItsPartitionsAtATime() {
+        cluster.runLoad(4_000, 300);
+
+        List<SimulatedReader> vectorReaders = cluster.listReaders().subList(PARTITION_COUNT, 2 * PARTITION_COUNT);
+        assertThat(vectorReaders).allMatch(reader -> reader.searchedPartitions.cardinality() == 1);
+        cluster.runLoad(20, 2_000);
+        assertThat(vectorReaders).allMatch(reader -> reader.searchedPartitions.cardinality() == 2);
+    }
+
+    @Test
+    void slowReadersGetNoMoreRepeatsThanTheRetryBudget() {
+        cluster.listReaders().forEach(reader -> reader.extraDelayNanos = SimulatedClock.toNanos(400));
+        int readCount = 1_000;
+        for (int i = 0; i < readCount; i++) {
+            cluster.chooseElement(cluster.listBrokers()).startRead(Lane.VECTOR);
+            cluster.clock.advanceTime(i % 10 == 0 ? 1 : 0);
+        }
+        cluster.drainAndCheckIdle();
+
+        double searchCount = cluster.listReaders().stream()
+                .mapToDouble(reader -> reader.partitionSearchCount)
+                .sum();
+        assertThat(searchCount / readCount / PARTITION_COUNT).isBetween(1.0, 1.1);
+    }
+
+    @Test
     void anIdleTreeSendsBothLanesAtOnce() {
         SimulatedBroker root = cluster.listBrokers().getFirst();
         for (int i = 0; i < 20; i++) {

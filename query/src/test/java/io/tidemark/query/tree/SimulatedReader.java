@@ -24,6 +24,7 @@ import io.tidemark.query.stream.InboundBatch;
 import io.tidemark.query.stream.InboundStream;
 import io.tidemark.query.stream.ProgressPacer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
@@ -44,6 +45,8 @@ final class SimulatedReader extends SimulatedProcess {
     LongSummaryStatistics wideQueriesPerMessage = new LongSummaryStatistics();
     /** Counts each partition of each wide query. */
     long partitionSearchCount;
+
+    final BitSet searchedPartitions = new BitSet();
 
     ByteString candidates = ByteString.EMPTY;
     long extraDelayNanos;
@@ -114,6 +117,7 @@ final class SimulatedReader extends SimulatedProcess {
                 (long) batch.queryCount() * batch.scope().partitions().cardinality();
         if (isWide(batch)) {
             partitionSearchCount += searchCount;
+            searchedPartitions.or(batch.scope().partitions());
         }
         busyUntilNanos = Math.max(busyUntilNanos, clock.readNanos()) + searchCount * NANOS_PER_PARTITION_SEARCH;
         runTaskLater(() -> answerBatch(inbound, queries), busyUntilNanos - clock.readNanos() + extraDelayNanos);

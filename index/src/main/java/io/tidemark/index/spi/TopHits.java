@@ -160,10 +160,7 @@ public final class TopHits {
         /** Returns the id's first 8 bytes as a big-endian number, padded with zeros. */
         long getIdPrefix() {
             if (idPrefix == 0) {
-                ByteString bytes = getId();
-                for (int i = 0; i < Long.BYTES; i++) {
-                    idPrefix = (idPrefix << Byte.SIZE) | (i < bytes.size() ? bytes.byteAt(i) & 0xFF : 0);
-                }
+                idPrefix = rows.getIdPrefix(row);
             }
             return idPrefix;
         }

@@ -10,6 +10,7 @@ import io.tidemark.index.keyword.ExtremeWeightTest;
 import io.tidemark.index.keyword.postings.DecodeKernelsTest;
 import io.tidemark.index.keyword.postings.PostingKernelsTest;
 import io.tidemark.index.keyword.scan.SumKernelsTest;
+import io.tidemark.index.keyword.scan.TileKernelsTest;
 import io.tidemark.index.spi.FakeRows;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.PartitionSources;
@@ -41,6 +42,7 @@ final class VectorWidthTest {
             DecodeKernelsTest.class,
             PostingKernelsTest.class,
             SumKernelsTest.class,
+            TileKernelsTest.class,
             RangeKernelsTest.class,
             VectorKernelsTest.class,
             BatchSplitTest.class);

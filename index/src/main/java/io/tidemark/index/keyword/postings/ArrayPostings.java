@@ -146,14 +146,8 @@ public final class ArrayPostings extends Postings {
     }
 
     @Override
-    public int decodeCountedList(LengthRange range, GainWeights weights, int[] output, int start) {
-        int first = getCountedStart(range);
-        int size = getCountedListSize(range);
-        for (int i = 0; i < size; i++) {
-            output[start + i] =
-                    weights.weighPosting(range, getRow(postings[first + i]), getFrequency(postings[first + i]));
-        }
-        return start + size;
+    public void decodeCountedList(LengthRange range, int summand, float weight, DecodedPostings output) {
+        DecodeKernels.decodeArray(postings, getCountedStart(range), getCountedListSize(range), summand, weight, output);
     }
 
     @Override

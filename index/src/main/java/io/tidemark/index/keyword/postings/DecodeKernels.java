@@ -1,6 +1,10 @@
 package io.tidemark.index.keyword.postings;
 
+import static io.tidemark.index.keyword.postings.UncheckedMemory.ALL;
+import static io.tidemark.index.keyword.postings.UncheckedMemory.toOffset;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.FloatVector;
@@ -24,59 +28,117 @@ final class DecodeKernels {
     /** Adding this to a small float that is not negative leaves the nearest integer in the low bits of the sum. */
     private static final float ROUNDING_ADDEND = 1 << 23;
 
+    /** A saturated frequency becomes 2 to this power, which exceeds every exact one. */
+    private static final int SATURATION_SHIFT = 30;
+    /** C2 does not split a loop that advances with this mask into three, whose exits a short list would mispredict. */
+    private static final int LAST_LANE = INTS.length() - 1;
+
     private DecodeKernels() {}
 
-    static void decodeList(long address, int size, int summand, int[] postings, int start) {
-        for (int i = 0; i < size; i += INTS.length()) {
+    static void decodeSingleList(long address, int size, int summand, DecodedPostings output) {
+        int[] values = output.values;
+        int start = output.count;
+        for (int i = 0; i < size; i = (i | LAST_LANE) + 1) {
             ((IntVector) ShortVector.fromMemorySegment(
-                                    SHORTS,
-                                    UncheckedMemory.ALL,
-                                    UncheckedMemory.toOffset(address + (long) Character.BYTES * i),
-                                    LITTLE_ENDIAN)
+                                    SHORTS, ALL, toOffset(address + (long) Character.BYTES * i), LITTLE_ENDIAN)
                             .convertShape(VectorOperators.S2I, INTS, 0))
                     .and(Character.MAX_VALUE)
                     .or(summand << Character.SIZE)
-                    .intoArray(postings, start + i);
+                    .intoArray(values, start + i);
+        }
+        output.count = start + size;
+    }
+
+    static void decodeCountedList(
+            long rowsAddress, long frequenciesAddress, int size, int summand, float weight, DecodedPostings output) {
+        int[] values = output.values;
+        float[] frequencies = output.frequencies;
+        float[] excesses = output.excesses;
+        int start = output.count;
+        for (int i = 0; i < size; i = (i | LAST_LANE) + 1) {
+            ((IntVector) ShortVector.fromMemorySegment(
+                                    SHORTS, ALL, toOffset(rowsAddress + (long) Character.BYTES * i), LITTLE_ENDIAN)
+                            .convertShape(VectorOperators.S2I, INTS, 0))
+                    .and(Character.MAX_VALUE)
+                    .or(summand << Character.SIZE)
+                    .intoArray(values, start + i);
+            IntVector stored = (IntVector)
+                    ByteVector.fromMemorySegment(BYTES, ALL, toOffset(frequenciesAddress + i), LITTLE_ENDIAN)
+                            .convertShape(VectorOperators.B2I, INTS, 0);
+            FloatVector group = (FloatVector) stored.or(stored.add(1)
+                            .lanewise(LSHR, Postings.FREQUENCY_BITS)
+                            .lanewise(LSHL, SATURATION_SHIFT))
+                    .convert(VectorOperators.I2F, 0);
+            group.intoArray(frequencies, start + i);
+            group.sub(1).mul(weight).intoArray(excesses, start + i);
+        }
+        output.count = start + size;
+    }
+
+    /** Decodes elements [first, first + size) of an {@link ArrayPostings}. */
+    static void decodeArray(int[] elements, int first, int size, int summand, float weight, DecodedPostings output) {
+        int[] values = output.values;
+        float[] frequencies = output.frequencies;
+        float[] excesses = output.excesses;
+        int start = output.count;
+        // The elements have no padding.
+        System.arraycopy(elements, first, values, start, size);
+        for (int i = 0; i < size; i = (i | LAST_LANE) + 1) {
+            IntVector postings = IntVector.fromArray(INTS, values, start + i);
+            postings.lanewise(LSHR, Byte.SIZE).or(summand << Character.SIZE).intoArray(values, start + i);
+            IntVector stored = postings.and(Postings.SATURATED_FREQUENCY);
+            FloatVector group = (FloatVector) stored.or(stored.add(1)
+                            .lanewise(LSHR, Postings.FREQUENCY_BITS)
+                            .lanewise(LSHL, SATURATION_SHIFT))
+                    .convert(VectorOperators.I2F, 0);
+            group.intoArray(frequencies, start + i);
+            group.sub(1).mul(weight).intoArray(excesses, start + i);
+        }
+        output.count = start + size;
+    }
+
+    /** Writes the maximum length of each posting's step. */
+    static void gatherLengths(int[] postings, int count, LengthRange range, float[] lengths) {
+        float[] maxLengths = range.maxLengths();
+        int shift = range.stepShift();
+        for (int i = 0; i < count; i++) {
+            lengths[i] = maxLengths[(char) postings[i] >>> shift];
         }
     }
 
-    /**
-     * Adds the summands of {@code weights} to decoded postings whose summands are 0. It bounds the lengths by the range's
-     * line. No frequency is saturated.
-     */
-    static void weighPostings(
-            long frequenciesAddress, int size, LengthRange range, GainWeights weights, int[] postings, int start) {
-        float firstNorm = GainWeights.BASE_NORM + weights.normPerToken() * range.lineIntercept();
-        float normPerRow = weights.normPerToken() * range.lineSlope();
+    /** Writes the value of the range's line for each posting. */
+    static void interpolateLengths(int[] postings, int count, LengthRange range, float[] lengths) {
+        float slope = range.lineSlope();
+        float intercept = range.lineIntercept();
         // Positive floats compare as their bits do, and an integer minimum needs no test for NaN.
-        int maxNormBits =
-                Float.floatToRawIntBits(GainWeights.BASE_NORM + weights.normPerToken() * (float) range.maxLength());
-        float weight = weights.weight();
-        float addend = 0.5f - (float) weights.includedSum();
-        // A tiny weight must not round a matching row's sum to 0, which means that the row does not match.
-        int minRoundedBits = Float.floatToRawIntBits(ROUNDING_ADDEND) + (weights.includedSum() == 0 ? 1 : 0);
-        for (int i = 0; i < size; i += INTS.length()) {
-            IntVector rows = IntVector.fromArray(INTS, postings, start + i);
-            FloatVector frequencies = (FloatVector) ByteVector.fromMemorySegment(
-                            BYTES, UncheckedMemory.ALL, UncheckedMemory.toOffset(frequenciesAddress + i), LITTLE_ENDIAN)
-                    .convertShape(VectorOperators.B2F, FLOATS, 0);
-            FloatVector norms = ((FloatVector) rows.convert(VectorOperators.I2F, 0))
-                    .mul(normPerRow)
-                    .add(firstNorm)
+        int maxLengthBits = Float.floatToRawIntBits((float) range.maxLength());
+        for (int i = 0; i < count; i += INTS.length()) {
+            ((FloatVector) IntVector.fromArray(INTS, postings, i)
+                            .and(Character.MAX_VALUE)
+                            .convert(VectorOperators.I2F, 0))
+                    .mul(slope)
+                    .add(intercept)
                     .reinterpretAsInts()
-                    .min(maxNormBits)
-                    .reinterpretAsFloats();
-            norms.add(1)
-                    .mul(frequencies)
-                    .mul(weight)
-                    .div(norms.add(frequencies))
-                    .add(addend)
+                    .min(maxLengthBits)
+                    .reinterpretAsFloats()
+                    .intoArray(lengths, i);
+        }
+    }
+
+    /** As {@link DecodedPostings#weighPostings}. */
+    static void weighPostings(
+            int[] postings, int count, float[] frequencies, float[] excesses, float[] lengths, float normPerToken) {
+        for (int i = 0; i < count; i += INTS.length()) {
+            FloatVector norms =
+                    FloatVector.fromArray(FLOATS, lengths, i).mul(normPerToken).add(Gains.BASE_NORM);
+            norms.mul(FloatVector.fromArray(FLOATS, excesses, i))
+                    .div(norms.add(FloatVector.fromArray(FLOATS, frequencies, i)))
+                    .add(0.5f)
                     .add(ROUNDING_ADDEND)
                     .reinterpretAsInts()
-                    .max(minRoundedBits)
-                    .lanewise(VectorOperators.LSHL, Character.SIZE)
-                    .or(rows)
-                    .intoArray(postings, start + i);
+                    .lanewise(LSHL, Character.SIZE)
+                    .add(IntVector.fromArray(INTS, postings, i))
+                    .intoArray(postings, i);
         }
     }
 }

@@ -2,7 +2,6 @@ package io.tidemark.index.keyword.postings;
 
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.MemoryReader;
-import io.tidemark.index.memory.Prefetcher;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
@@ -23,9 +22,6 @@ import java.util.Arrays;
  */
 public final class MappedPostings extends Postings {
     public static final int PADDING_BYTES = Character.BYTES * ListKernels.WINDOW_SIZE;
-
-    /** The hardware prefetches the rest of a longer list. */
-    private static final int MAX_PREFETCHED_ROW_COUNT = 256;
 
     private final MemorySegment data;
     private final int rowCount;
@@ -115,37 +111,31 @@ public final class MappedPostings extends Postings {
         return singleBytes;
     }
 
-    public void prefetchCountedList(LengthRange range, Prefetcher prefetcher) {
-        int size = Math.min(MAX_PREFETCHED_ROW_COUNT, getCountedListSize(range));
-        prefetcher.addRange(UncheckedMemory.ALL, getCountedRowsAddress(range), Character.BYTES * size);
-        prefetcher.addRange(UncheckedMemory.ALL, getFrequenciesAddress(range), size);
+    /** Loads the start of the list into the CPU cache, and returns an arbitrary value. */
+    public int prefetchCountedList(LengthRange range) {
+        return UncheckedMemory.readByte(getCountedRowsAddress(range))
+                + UncheckedMemory.readByte(getFrequenciesAddress(range));
     }
 
-    public void prefetchSingleList(LengthRange range, Prefetcher prefetcher) {
-        int size = Math.min(MAX_PREFETCHED_ROW_COUNT, getSingleListSize(range));
-        prefetcher.addRange(UncheckedMemory.ALL, getSingleAddress(range), Character.BYTES * size);
+    /** As {@link #prefetchCountedList}. */
+    public int prefetchSingleList(LengthRange range) {
+        return UncheckedMemory.readByte(getSingleAddress(range));
     }
 
     @Override
-    public int decodeCountedList(LengthRange range, GainWeights weights, int[] output, int start) {
-        int size = getCountedListSize(range);
-        long address = getFrequenciesAddress(range);
-        DecodeKernels.decodeList(getCountedRowsAddress(range), size, 0, output, start);
-        if (range.hasLine() && getMaxFrequency(range) < SATURATED_FREQUENCY) {
-            DecodeKernels.weighPostings(address, size, range, weights, output, start);
-        } else {
-            for (int i = 0; i < size; i++) {
-                output[start + i] =
-                        weights.weighPosting(range, output[start + i], UncheckedMemory.readByte(address + i));
-            }
-        }
-        return start + size;
+    public void decodeCountedList(LengthRange range, int summand, float weight, DecodedPostings output) {
+        DecodeKernels.decodeCountedList(
+                getCountedRowsAddress(range),
+                getFrequenciesAddress(range),
+                getCountedListSize(range),
+                summand,
+                weight,
+                output);
     }
 
-    /** As {@link #decodeCountedList}, for the single list. */
-    public int decodeSingleList(LengthRange range, int summand, int[] output, int start) {
-        DecodeKernels.decodeList(getSingleAddress(range), getSingleListSize(range), summand, output, start);
-        return start + getSingleListSize(range);
+    /** Appends the range's single list. */
+    public void decodeSingleList(LengthRange range, int summand, DecodedPostings output) {
+        DecodeKernels.decodeSingleList(getSingleAddress(range), getSingleListSize(range), summand, output);
     }
 
     @Override

@@ -83,8 +83,8 @@ public abstract sealed class Postings permits ArrayPostings, MappedPostings {
     /** Returns the size of the single tiers of all ranges. */
     public abstract int getSingleBytes();
 
-    /** Writes the range's counted list from {@code start} as {@code summand << 16 | offset}, and returns its end. */
-    public abstract int decodeCountedList(LengthRange range, GainWeights weights, int[] output, int start);
+    /** Appends the range's counted list, with the {@code summand} of one occurrence and the {@code weight} of a gain of 1. */
+    public abstract void decodeCountedList(LengthRange range, int summand, float weight, DecodedPostings output);
 
     /**
      * Writes the saturated frequencies of a positive {@code count} of block rows of the range to {@code frequencies}, from

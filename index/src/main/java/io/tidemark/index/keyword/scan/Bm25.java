@@ -6,7 +6,7 @@ import static io.tidemark.text.Bm25Formula.K1;
 
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.index.keyword.block.BlockTerms;
-import io.tidemark.index.keyword.postings.GainWeights;
+import io.tidemark.index.keyword.postings.Gains;
 import io.tidemark.text.Bm25Formula;
 
 /**
@@ -36,7 +36,7 @@ public final class Bm25 {
     }
 
     float approximateNorm(float length) {
-        return GainWeights.BASE_NORM + normPerToken * length;
+        return Gains.BASE_NORM + normPerToken * length;
     }
 
     double computeNorm(int length) {

@@ -18,7 +18,6 @@ final class CandidateBatch {
     // Scratch memory for one step, which removing candidates invalidates.
     final int[] sourceRows = new int[CAPACITY];
     final int[] values = new int[CAPACITY];
-    final int[] sums = new int[CAPACITY];
 
     /** Removes the candidates whose bits are not set in {@code retained}. */
     void retainCandidates(long retained) {

@@ -1,6 +1,5 @@
 package io.tidemark.index.keyword.scan;
 
-import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.postings.LengthRange;
@@ -20,9 +19,6 @@ final class CandidateCollector {
 
     /** Covers the cancellation when float64 bounds are subtracted. */
     private static final double ABSOLUTE_MARGIN = 1e-7;
-
-    /** Comparing an id with this one loads its first byte into the CPU cache. */
-    private static final ByteString LOWEST_ID = ByteString.copyFrom(new byte[1]);
 
     private final Bm25 bm25;
     private final ScoredRowSink sink;
@@ -139,37 +135,38 @@ final class CandidateCollector {
     void scoreCandidates() {
         discardOvertakenRows();
         readRows();
-        float leadingBound = Float.POSITIVE_INFINITY;
-        if (count > 3 * sink.getDepth() / 2) {
-            leadingBound = findLeadingBound();
-            scoreBounds(leadingBound, Float.POSITIVE_INFINITY);
+        float leadingBound = count > 3 * sink.getDepth() / 2 ? findLeadingBound() : Float.NEGATIVE_INFINITY;
+        prefetchIds(leadingBound);
+        scoreBounds(leadingBound, Float.POSITIVE_INFINITY);
+        if (leadingBound > Float.NEGATIVE_INFINITY) {
+            scoreBounds(Float.NEGATIVE_INFINITY, leadingBound);
         }
-        scoreBounds(Float.NEGATIVE_INFINITY, leadingBound);
         count = 0;
         ranges.clear();
     }
 
-    /**
-     * Reads each block's rows in one short loop, and loads their timestamps and ids in others, so that the cache misses
-     * overlap.
-     */
+    /** Reads each block's rows in one short loop, so that the cache misses overlap. */
     @SuppressWarnings("ReferenceEquality")
     private void readRows() {
-        long checksum = 0;
         for (int start = 0, end = 0; start < count; start = end) {
             Block block = ranges.get(rangeIndexes[start]).block().block;
             while (end < count && ranges.get(rangeIndexes[end]).block().block == block) {
                 end++;
             }
             block.readRows(rows, start, end, sourceRows, lengths);
-            for (int i = start; i < end; i++) {
-                checksum += block.rows.getCommitTs(sourceRows[i]);
-            }
-            for (int i = start; i < end; i++) {
-                checksum += block.rows.compareId(sourceRows[i], LOWEST_ID);
+        }
+    }
+
+    /** Of a tie that is larger than the sink, few rows need their ids. */
+    private void prefetchIds(float minBound) {
+        long checksum = 0;
+        for (int i = 0, remaining = 3 * sink.getDepth() / 2; i < count && remaining > 0; i++) {
+            if (bounds[i] >= minBound) {
+                checksum += ranges.get(rangeIndexes[i]).block().block.rows.getIdPrefix(sourceRows[i]);
+                remaining--;
             }
         }
-        Prefetcher.getForThread().keepResult((int) checksum);
+        Prefetcher.getForThread().keepResult(Long.hashCode(checksum));
     }
 
     /** Returns a bound that at least the sink's depth of candidates reach, and few more. */

@@ -1,6 +1,6 @@
 package io.tidemark.index.keyword.scan;
 
-import io.tidemark.index.keyword.postings.GainWeights;
+import io.tidemark.index.keyword.postings.Gains;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.text.Bm25Formula;
@@ -49,11 +49,12 @@ final class CandidatePruner {
     void pruneCandidates(QueryBlock block, LengthRange range, int[] candidates, int candidateCount, int gainSpan) {
         int count = candidateCount;
         for (int next = 0; next < count; ) {
-            next = fillBatch(range, candidates, next, count, plan.computeCutoff(computeMinTermBound(block), (float)
-                    range.minLength()));
+            next = fillBatch(range, candidates, next, count, plan.computeCutoff(computeMinTermBound(block)));
+            if (batch.count == 0) {
+                return;
+            }
             double minBound = collector.getMinBound();
-            computeBounds(block, range);
-            batch.retainBounds(minBound);
+            computeBounds(block, range, minBound);
             lookUpTerms(block.terms.postings(), range, minBound);
             if (batch.count > 0 && block.needsRowTests()) {
                 batch.retainCandidates(block.testRows(batch));
@@ -88,28 +89,36 @@ final class CandidatePruner {
     }
 
     /** Takes candidates from {@code start} that reach {@code cutoff}. Returns the index of the next one. */
-    private int fillBatch(LengthRange range, int[] candidates, int start, int end, int cutoff) {
+    private int fillBatch(LengthRange range, int[] candidates, int start, int end, RangePlan.Cutoff cutoff) {
+        float[] minLengths = range.minLengths();
+        int shift = range.stepShift();
+        int[] selected = batch.values;
         int count = 0;
         int next = start;
-        for (; next < end && count < CandidateBatch.CAPACITY; next++) {
-            int sum = candidates[next] >>> Character.SIZE;
-            batch.rows[count] = range.startRow() + (char) candidates[next];
-            batch.sums[count] = sum;
-            count += (cutoff - 1 - sum) >>> 31;
+        for (; next < end && count < selected.length; next++) {
+            int candidate = candidates[next];
+            selected[count] = candidate;
+            double excess = (candidate >>> Character.SIZE) - cutoff.computeSum(minLengths[(char) candidate >>> shift]);
+            count += (int) (~Double.doubleToRawLongBits(excess) >>> 63);
         }
         batch.count = count;
         return next;
     }
 
-    private void computeBounds(QueryBlock block, LengthRange range) {
+    private void computeBounds(QueryBlock block, LengthRange range, double minBound) {
         for (int i = 0; i < batch.count; i++) {
-            float norm = bm25.approximateNorm(range.getMinLength(batch.rows[i] - range.startRow()));
+            int candidate = batch.values[i];
+            float norm = bm25.approximateNorm(range.getMinLength((char) candidate));
+            batch.rows[i] = range.startRow() + (char) candidate;
             batch.norms[i] = norm;
-            batch.bounds[i] = plan.computeBound(batch.sums[i], norm);
+            batch.bounds[i] = plan.computeBound(candidate >>> Character.SIZE, norm);
         }
         FixedBitSet prefixRows = block.prefixRows;
-        for (int i = 0; prefixRows != null && i < batch.count; i++) {
-            batch.bounds[i] += prefixRows.get(batch.rows[i]) ? Bm25Formula.PREFIX_SCORE : 0;
+        if (prefixRows != null) {
+            for (int i = 0; i < batch.count; i++) {
+                batch.bounds[i] += prefixRows.get(batch.rows[i]) ? Bm25Formula.PREFIX_SCORE : 0;
+            }
+            batch.retainBounds(minBound);
         }
     }
 
@@ -132,7 +141,7 @@ final class CandidatePruner {
         double idf = bm25.getIdf(term);
         double maxScore = plan.getMaxScore(term);
         for (int i = 0; i < batch.count; i++) {
-            batch.bounds[i] += idf * GainWeights.computeImpact(batch.values[i], batch.norms[i]) - maxScore;
+            batch.bounds[i] += idf * Gains.computeImpact(batch.values[i], batch.norms[i]) - maxScore;
         }
     }
 

@@ -1,6 +1,6 @@
 package io.tidemark.index.keyword.scan;
 
-import io.tidemark.index.keyword.postings.GainWeights;
+import io.tidemark.index.keyword.postings.Gains;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
 import java.util.Objects;
@@ -28,8 +28,11 @@ final class RangePlan {
 
     private static final int TYPICAL_ROWS_PER_DENSE_POSTING = 8;
     private static final int COUNTED_POSTING_COST = 2;
-    private static final int BITMAP_ROWS_PER_COST = 3 * SumKernels.LANES / 4;
-    private static final int COLUMN_ROWS_PER_COST = SumKernels.LANES / 4;
+    /** Visiting all rows, which the first bitmap or column requires. It replaces a second visit of the postings. */
+    private static final int TILE_ROWS_PER_COST = 12;
+
+    private static final int BITMAP_ROWS_PER_COST = 40;
+    private static final int COLUMN_ROWS_PER_COST = 5;
 
     /** The cost of refining one candidate and looking it up in one term. */
     static final int LOOKUP_COST = 40;
@@ -62,16 +65,18 @@ final class RangePlan {
 
     int presentCount;
 
-    /** The added tiers that are lists. */
-    final int[] listTiers;
-
-    int listCount;
-
+    // The terms whose lists are added.
+    final int[] countedListTerms;
+    int countedListCount;
+    final int[] singleListTerms;
+    int singleListCount;
     /** The terms whose bitmap or column is added. */
     final int[] denseTerms;
 
     int denseCount;
     int addedCost;
+    /** An upper bound of the sums. */
+    int maxSum;
 
     /** The result of {@link #listLookupTerms}. */
     final int[] lookupTerms;
@@ -91,6 +96,8 @@ final class RangePlan {
 
     /** By term, its highest score in the range. */
     private final double[] maxScores;
+    /** By term, its highest {@code idf * gain} in the range. */
+    private final double[] maxGains;
 
     private double scale;
     private double inverseScale;
@@ -112,12 +119,14 @@ final class RangePlan {
         this.tierOrder = tierOrder;
         int termCount = bm25.getTermCount();
         presentTerms = new int[termCount];
-        listTiers = new int[2 * termCount];
+        countedListTerms = new int[termCount + 1];
+        singleListTerms = new int[termCount + 1];
         denseTerms = new int[termCount];
         lookupOrder = new int[termCount];
         lookupTerms = new int[termCount];
         states = new byte[termCount];
         maxScores = new double[termCount];
+        maxGains = new double[termCount];
 
         int count = 0;
         for (int tier : tierOrder) {
@@ -136,7 +145,7 @@ final class RangePlan {
             Postings termPostings = postings[term];
             int maxFrequency = termPostings == null ? 0 : termPostings.getMaxFrequency(range);
             int presentBit = -maxFrequency >>> 31;
-            maxScores[term] = bm25.getIdf(term) * GainWeights.computeImpact(maxFrequency, minNorm);
+            maxScores[term] = bm25.getIdf(term) * Gains.computeImpact(maxFrequency, minNorm);
             openScore += maxScores[term];
             states[term] = (byte) (OPEN * presentBit);
             presentTerms[presentCount] = term;
@@ -156,8 +165,10 @@ final class RangePlan {
         scorePerSum = inverseScale / (1 + bm25.approximateNorm((float) range.minLength()));
         assumedSum = 0;
 
-        listCount = 0;
+        countedListCount = 0;
+        singleListCount = 0;
         addedCost = 0;
+        maxSum = 0;
         denseCount = 0;
         lookupTermCount = -1;
         totalScore = openScore;
@@ -169,6 +180,9 @@ final class RangePlan {
             }
             Postings termPostings = Objects.requireNonNull(postings[term]);
             int cost = estimateCost(termPostings, range, tier);
+            if (denseCount == 0 && isDense(termPostings, range, tier)) {
+                cost += Math.max(0, range.rowCount() / TILE_ROWS_PER_COST - addedCost);
+            }
             double missingScore = minBound - (openScore + assumedSum * scorePerSum);
             if (candidateCount >= 0 && cost > LOOKUP_COST / 2 * candidateCount) {
                 continue;
@@ -184,9 +198,10 @@ final class RangePlan {
             }
             addTier(termPostings, range, tier, cost);
         }
+        maxSum -= assumedSum;
     }
 
-    /** Scales the weights so that no sum overflows. Each term rounds up by at most 1. */
+    /** Scales the weights so that no sum overflows. Each term rounds up by at most 2. */
     private void computeScale(@Nullable Postings[] postings, LengthRange range) {
         float maxNorm = bm25.approximateNorm((float) range.maxLength());
         double total = 0;
@@ -196,8 +211,9 @@ final class RangePlan {
         for (int i = 0; i < presentCount; i++) {
             int maxFrequency = Objects.requireNonNull(postings[presentTerms[i]]).getMaxFrequency(range);
             double idf = bm25.getIdf(presentTerms[i]);
-            double termTotal = idf * GainWeights.computeGain(maxFrequency, maxNorm);
+            double termTotal = idf * Gains.computeGain(maxFrequency, maxNorm);
 
+            maxGains[presentTerms[i]] = termTotal;
             total += termTotal;
             saturatedTotal += termTotal * ((maxFrequency + 1) >>> 7);
             maxTermTotal = Math.max(maxTermTotal, termTotal);
@@ -205,8 +221,8 @@ final class RangePlan {
         }
         // A gain is at most its frequency, which bounds the sum of a row that is shorter than a long query.
         double maxTotal = Math.min(total, maxIdf * range.maxLength() + saturatedTotal);
-        int rounding = presentCount + (maxTotal < total ? range.maxLength() : 0);
-        scale = Math.max((MAX_SUM - presentCount) / total, (MAX_SUM - rounding) / maxTotal);
+        int rounding = 2 * presentCount + (maxTotal < total ? range.maxLength() : 0);
+        scale = Math.max((MAX_SUM - 2 * presentCount) / total, (MAX_SUM - rounding) / maxTotal);
         scale = Math.min(scale, MAX_TERM_SUM / maxTermTotal);
         inverseScale = 1 / scale;
     }
@@ -220,6 +236,10 @@ final class RangePlan {
             cost += estimateCost(termPostings, range, 2 * presentTerms[i] + 1);
         }
         return cost;
+    }
+
+    private static boolean isDense(Postings postings, LengthRange range, int tier) {
+        return TierOrder.isSingle(tier) ? postings.hasBitmap(range) : postings.hasColumn(range);
     }
 
     private static int estimateCost(Postings postings, LengthRange range, int tier) {
@@ -239,14 +259,18 @@ final class RangePlan {
      */
     private long countSufficientPostings(
             @Nullable Postings[] postings, LengthRange range, double missingSum, int candidateCount) {
-        float typicalGain = GainWeights.computeGain(2, bm25.approximateNorm((float) range.minLength()));
+        float typicalGain = Gains.computeGain(2, bm25.approximateNorm((float) range.minLength()));
         long count = 0;
-        for (int i = 0; i < listCount; i++) {
-            int term = TierOrder.getTerm(listTiers[i]);
-            boolean isSingle = TierOrder.isSingle(listTiers[i]);
-            if (getWeight(term) * (isSingle ? 1 : typicalGain - states[term]) >= missingSum) {
-                Postings termPostings = Objects.requireNonNull(postings[term]);
-                count += isSingle ? termPostings.getSingleListSize(range) : termPostings.getCountedListSize(range);
+        for (int i = 0; i < countedListCount; i++) {
+            int term = countedListTerms[i];
+            if (getWeight(term) * (typicalGain - states[term]) >= missingSum) {
+                count += Objects.requireNonNull(postings[term]).getCountedListSize(range);
+            }
+        }
+        for (int i = 0; i < singleListCount; i++) {
+            int term = singleListTerms[i];
+            if (getWeight(term) >= missingSum) {
+                count += Objects.requireNonNull(postings[term]).getSingleListSize(range);
             }
         }
         for (int i = 0; i < denseCount; i++) {
@@ -263,6 +287,7 @@ final class RangePlan {
 
         } else {
             openScore -= maxScores[term];
+            maxSum += (int) (scale * maxGains[term]) + 2;
 
             if (postings.hasColumn(range)) {
                 columnScore += maxScores[term];
@@ -271,11 +296,13 @@ final class RangePlan {
                 assumedSum += getSingleWeight(term);
             }
         }
-        if (TierOrder.isSingle(tier) ? postings.hasBitmap(range) : postings.hasColumn(range)) {
+        if (isDense(postings, range, tier)) {
             denseTerms[denseCount++] = term;
+        } else if (TierOrder.isSingle(tier)) {
+            singleListTerms[singleListCount++] = term;
         } else {
-            listTiers[listCount] = tier;
-            listCount += Integer.signum(cost);
+            countedListTerms[countedListCount] = term;
+            countedListCount += Integer.signum(cost);
         }
         addedCost = Math.min(addedCost + cost, Integer.MAX_VALUE / 2);
     }
@@ -303,6 +330,10 @@ final class RangePlan {
     float getTypicalExcess() {
         double columnExcess = COLUMN_EXCESS + DOMINANT_COLUMN_EXCESS * columnScore / totalScore;
         return (float) (presentCount * scorePerSum / 4 + columnExcess * columnScore);
+    }
+
+    int countLists() {
+        return countedListCount + singleListCount;
     }
 
     boolean hasColumns() {
@@ -337,9 +368,16 @@ final class RangePlan {
         return (sum + assumedSum) * inverseScale * (1 / (1 + minNorm)) + openScore;
     }
 
-    /** Returns a sum below which a row of at least {@code minLength} tokens misses {@code minBound}. */
-    int computeCutoff(double minBound, float minLength) {
-        double sum = (minBound - openScore) * (1 + bm25.approximateNorm(minLength)) * scale - assumedSum;
-        return Math.max(0, Math.min(Short.MAX_VALUE, (int) sum));
+    /** Returns the sums below which rows miss {@code minBound}. */
+    Cutoff computeCutoff(double minBound) {
+        double missingSum = Math.max(0, minBound - openScore) * scale;
+        return new Cutoff(missingSum * (1 + Gains.BASE_NORM) - assumedSum, missingSum * bm25.normPerToken);
+    }
+
+    record Cutoff(double base, double sumPerToken) {
+        /** Returns the cutoff of a row of at least {@code minLength} tokens, which can be negative. */
+        double computeSum(float minLength) {
+            return base + sumPerToken * minLength;
+        }
     }
 }

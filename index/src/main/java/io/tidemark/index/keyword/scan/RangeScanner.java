@@ -1,5 +1,7 @@
 package io.tidemark.index.keyword.scan;
 
+import static io.tidemark.index.keyword.scan.TileKernels.TILE_ROW_COUNT;
+
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
 import org.jspecify.annotations.Nullable;
@@ -9,16 +11,13 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class RangeScanner {
-    /** Comparing and clearing this many packed sums costs about as much as visiting one posting again. */
+    /** Comparing and clearing this many tiled sums costs about as much as visiting one posting again. */
     private static final int ROWS_PER_SPARSE_POSTING = LengthRange.MAX_ROW_COUNT / RangePlan.MAX_CARRY;
 
     /** A mask with a lower share of the rows supplies the candidates. */
     private static final double MAX_LISTED_MASK_SHARE = 1.0 / 256;
 
-    /** The packed sums of this many rows stay in the L1 cache from the first dense tier until they are cleared. */
-    private static final int MAX_CHUNK_SIZE = Long.SIZE * Long.SIZE;
-
-    /** Each chunk of a sorted range has the cutoff and the curves of its own lengths. */
+    /** The columns of each chunk have the curves of its own lengths. */
     private static final int MIN_CHUNK_COUNT = 4;
 
     private final ScanBuffers buffers;
@@ -55,33 +54,36 @@ final class RangeScanner {
         } else if (listsMask) {
             scanMaskRows(block, range, adder.decodeLists(postings, range), maskRowCount);
         } else {
-            scanPostings(
-                    block, range, adder.decodeLists(postings, range), Math.max(1, plan.computeCutoff(minBound, (float)
-                            range.minLength())));
+            int cutoff = (int) plan.computeCutoff(minBound).computeSum((float) range.minLength());
+            scanPostings(block, range, adder.decodeLists(postings, range), Math.clamp(cutoff, 1, Short.MAX_VALUE));
         }
         plan.recordLookups(pruner.resetLookupCount());
     }
 
     private void scanPostings(QueryBlock block, LengthRange range, int postingCount, int cutoff) {
-        if (plan.listCount > 1) {
-            SumKernels.addSparse(buffers.postings, postingCount, buffers.sums);
-            SumKernels.drainSparse(buffers.postings, postingCount, buffers.sums);
+        if (plan.countLists() > 1) {
+            SumKernels.addSparse(buffers.postings.values, postingCount, buffers.sums);
+            SumKernels.drainSparse(buffers.postings.values, postingCount, buffers.sums);
         }
-        int count = SumKernels.retainSums(buffers.postings, 0, postingCount, cutoff);
+        int count = SumKernels.retainSums(buffers.postings.values, 0, postingCount, cutoff);
         if (count > 0) {
             pruner.pruneCandidates(
-                    block, range, buffers.postings, block.retainMaskRows(range, buffers.postings, 0, count), 1);
+                    block,
+                    range,
+                    buffers.postings.values,
+                    block.retainMaskRows(range, buffers.postings.values, 0, count),
+                    1);
         }
     }
 
     /** The buffer of candidates has the {@code count} rows of the mask. */
     private void scanMaskRows(QueryBlock block, LengthRange range, int postingCount, int count) {
-        SumKernels.addSparse(buffers.postings, postingCount, buffers.sums);
+        SumKernels.addSparse(buffers.postings.values, postingCount, buffers.sums);
         for (int i = 0; i < count; i++) {
             buffers.candidates[i] |= buffers.sums[buffers.candidates[i]] & ~Character.MAX_VALUE;
         }
         for (int i = 0; i < postingCount; i++) {
-            buffers.sums[(char) buffers.postings[i]] = 0;
+            buffers.sums[(char) buffers.postings.values[i]] = 0;
         }
         pruner.pruneCandidates(block, range, buffers.candidates, count, 1);
     }
@@ -89,45 +91,68 @@ final class RangeScanner {
     /** @param minCutoff 1 if the plan has all essential tiers, and otherwise 0 */
     private void scanAllRows(QueryBlock block, LengthRange range, int minCutoff) {
 
-        adder.addPackedLists(block.terms.postings(), range);
-        int rowCount = Long.SIZE * range.getWordCount();
-        int chunkSize = range.isSorted()
-                ? Math.clamp(Integer.highestOneBit(rowCount / MIN_CHUNK_COUNT), Long.SIZE, MAX_CHUNK_SIZE)
-                : MAX_CHUNK_SIZE;
+        adder.addListsToTiles(block.terms.postings(), range);
+        adder.selectBitmaps(block.terms.postings(), range);
+        int rowCount = (range.rowCount() + TILE_ROW_COUNT - 1) & -TILE_ROW_COUNT;
+        int chunkSize = plan.hasColumns()
+                ? Math.clamp(Integer.highestOneBit(rowCount / MIN_CHUNK_COUNT), TILE_ROW_COUNT, Chunk.MAX_ROW_COUNT)
+                : Chunk.MAX_ROW_COUNT;
+        int gainSpan = plan.hasColumns() ? chunkSize : 1;
         int count = 0;
+        int start = 0;
         double minBound = pruner.computeMinTermBound(block);
-        for (int start = 0; start < rowCount; start += chunkSize) {
-            int end = Math.min(rowCount, start + chunkSize);
-            adder.addDenseTiers(block.terms.postings(), range, start, end);
-            count = drainChunk(
-                    block,
-                    range,
-                    start,
-                    end,
-                    Math.max(minCutoff, plan.computeCutoff(minBound, range.getMinLengthFrom(start))),
-                    count);
-            if (count >= CandidateBatch.CAPACITY || end == rowCount) {
-                pruner.pruneCandidates(block, range, buffers.candidates, count, plan.hasColumns() ? chunkSize : 1);
+        while (start < rowCount) {
+            int end = planChunk(range, start, Math.min(rowCount, start + chunkSize), minBound, minCutoff);
+            if (end == start) {
+                break;
+            }
+            if (plan.hasColumns()) {
+                adder.addColumns(block.terms.postings(), range, start, end);
+            }
+            TileKernels.markRows(buffers.sums, start, end, buffers.chunk);
+            count = listCandidates(block, range, start, Math.min(end, range.rowCount()), count);
+            TileKernels.clearTiles(buffers.sums, start, end);
+            if (count >= CandidateBatch.CAPACITY) {
+                pruner.pruneCandidates(block, range, buffers.candidates, count, gainSpan);
                 minBound = pruner.computeMinTermBound(block);
                 count = 0;
             }
+            start = end;
         }
+        if (plan.countLists() > 0) {
+            TileKernels.clearTiles(buffers.sums, start, rowCount);
+        }
+        pruner.pruneCandidates(block, range, buffers.candidates, count, gainSpan);
     }
 
-    /** Appends the chunk's candidates to {@code count} earlier ones, clears its sums, and returns the new count. */
-    private int drainChunk(QueryBlock block, LengthRange range, int start, int end, int cutoff, int count) {
-        int newCount = count;
-        long groups = SumKernels.findGroups(buffers.sums, start, (end - start) / Long.SIZE, cutoff);
-        if (groups != 0) {
-            long[] excludedWords = block.getExcludedWords(range);
-            for (long remaining = groups; remaining != 0; remaining &= remaining - 1) {
-                int group = Long.numberOfTrailingZeros(remaining);
-                buffers.groupMasks[group] = block.getMaskWord(range, excludedWords, start / Long.SIZE + group);
+    /** Sets the cutoffs of the tiles in [start, end), and returns the end of those whose rows are short enough to reach them. */
+    private int planChunk(LengthRange range, int start, int end, double minBound, int minCutoff) {
+        RangePlan.Cutoff line = plan.computeCutoff(minBound);
+        int maxSum = Math.min(plan.maxSum, Short.MAX_VALUE);
+        for (int row = start; row < end; row += TILE_ROW_COUNT) {
+            int cutoff = (int) line.computeSum(range.getMinLengthFrom(row));
+            if (cutoff > maxSum) {
+                return row;
             }
-            newCount = SumKernels.listCandidates(
-                    buffers.sums, start, groups, buffers.groupMasks, cutoff, buffers.candidates, count);
+            buffers.chunk.cutoffs[(row - start) / TILE_ROW_COUNT] = Math.max(minCutoff, cutoff);
         }
-        SumKernels.clearPacked(buffers.sums, start, end);
-        return newCount;
+        return end;
+    }
+
+    /** Appends the chunk's candidates to {@code count} earlier ones, and returns the new count. */
+    private int listCandidates(QueryBlock block, LengthRange range, int start, int end, int count) {
+        Chunk chunk = buffers.chunk;
+        int lastWord = (end - start - 1) / Long.SIZE;
+        long words = TileKernels.findNonzeroWords(chunk.markedRows, lastWord + 1);
+        if (words == 0) {
+            return count;
+        }
+        long[] excludedWords = block.getExcludedWords(range);
+        for (long remaining = words; remaining != 0; remaining &= remaining - 1) {
+            int word = Long.numberOfTrailingZeros(remaining);
+            chunk.wordMasks[word] = block.getMaskWord(range, excludedWords, start / Long.SIZE + word);
+        }
+        chunk.wordMasks[lastWord] &= -1L >>> -end;
+        return chunk.listCandidates(buffers.sums, start, words, buffers.candidates, count);
     }
 }

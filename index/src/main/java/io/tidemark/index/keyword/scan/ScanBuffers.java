@@ -1,24 +1,19 @@
 package io.tidemark.index.keyword.scan;
 
+import io.tidemark.index.keyword.postings.DecodedPostings;
 import io.tidemark.index.keyword.postings.LengthRange;
-import io.tidemark.index.keyword.postings.Postings;
 import java.util.Arrays;
 
 /** One thread's memory for scanning. Only {@link #sums} has defined contents between ranges. */
 final class ScanBuffers {
-    /** Decoded postings are added to the sums once they exceed this number, so that they stay in the L1 cache. */
-    static final int MAX_PENDING_POSTING_COUNT = 1024;
-
     private static final ThreadLocal<ScanBuffers> BUFFERS = ThreadLocal.withInitial(ScanBuffers::new);
 
-    /** In a layout of {@link SumKernels}. All are 0 between ranges. */
+    /** In the layout of {@link SumKernels} or {@link TileKernels}. All are 0 between ranges. */
     final int[] sums = new int[LengthRange.MAX_ROW_COUNT];
 
-    /** Each is {@code summand << 16 | offset}. A head's list can have every row. */
-    final int[] postings = new int[MAX_PENDING_POSTING_COUNT + LengthRange.MAX_ROW_COUNT + Postings.DECODE_PADDING];
-
-    final int[] addends = new int[postings.length];
-    final long[] groupMasks = new long[Long.SIZE];
+    final DecodedPostings postings = new DecodedPostings();
+    final int[] addends = new int[DecodedPostings.CAPACITY];
+    final Chunk chunk = new Chunk();
 
     /** Each is {@code sum << 16 | offset}. */
     final int[] candidates = new int[LengthRange.MAX_ROW_COUNT];

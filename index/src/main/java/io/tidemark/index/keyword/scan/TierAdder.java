@@ -1,6 +1,6 @@
 package io.tidemark.index.keyword.scan;
 
-import io.tidemark.index.keyword.postings.GainWeights;
+import io.tidemark.index.keyword.postings.DecodedPostings;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.MappedPostings;
 import io.tidemark.index.keyword.postings.Postings;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Adds the tiers of a {@link RangePlan} to the sums. Not thread-safe. */
 final class TierAdder {
     /** The hardware follows fewer lists from one range to the next by itself. */
-    private static final int MIN_PREFETCHED_LIST_COUNT = 12;
+    private static final int MIN_PREFETCHED_LIST_COUNT = 4;
 
     private final Bm25 bm25;
     private final RangePlan plan;
@@ -24,72 +24,92 @@ final class TierAdder {
         this.buffers = buffers;
     }
 
-    /** Decodes the lists to the buffer, and returns the number of postings.  */
+    /** Decodes the lists to the buffer, and returns the number of postings. */
     int decodeLists(@Nullable Postings[] postings, LengthRange range) {
-        prefetchLists(postings, range);
-        int count = 0;
-        for (int i = 0; i < plan.listCount; i++) {
-            count = decodeList(postings, range, plan.listTiers[i], count);
-        }
-
-        return count;
+        decodeLists(postings, range, Integer.MAX_VALUE);
+        return buffers.postings.count;
     }
 
-    void addPackedLists(@Nullable Postings[] postings, LengthRange range) {
+    /** Moves the postings from the buffer to the tiles whenever it has more than {@code maxPendingCount}. */
+    private void decodeLists(@Nullable Postings[] postings, LengthRange range, int maxPendingCount) {
         prefetchLists(postings, range);
-        int count = 0;
-        for (int i = 0; i < plan.listCount; i++) {
-            count = decodeList(postings, range, plan.listTiers[i], count);
-            if (count > ScanBuffers.MAX_PENDING_POSTING_COUNT || i == plan.listCount - 1) {
-                SumKernels.splitPostings(buffers.postings, count, buffers.addends);
-                SumKernels.addPacked(buffers.postings, buffers.addends, count, buffers.sums);
-                count = 0;
+        DecodedPostings decoded = buffers.postings;
+        decoded.count = 0;
+        for (int i = 0; i < plan.countedListCount; i++) {
+            int term = plan.countedListTerms[i];
+            Postings termPostings = Objects.requireNonNull(postings[term]);
+            int summand = plan.isHalfOpen(term) || termPostings.hasBitmap(range) ? 0 : plan.getSingleWeight(term);
+            termPostings.decodeCountedList(range, summand, plan.getWeight(term), decoded);
+            if (decoded.count > maxPendingCount || i == plan.countedListCount - 1) {
+                decoded.weighPostings(range, bm25.normPerToken);
+                drainPostings(maxPendingCount);
+            }
+        }
+        for (int i = 0; i < plan.singleListCount; i++) {
+            int term = plan.singleListTerms[i];
+            ((MappedPostings) Objects.requireNonNull(postings[term]))
+                    .decodeSingleList(range, plan.getSingleWeight(term), decoded);
+            drainPostings(maxPendingCount);
+        }
+    }
+
+    void addListsToTiles(@Nullable Postings[] postings, LengthRange range) {
+        decodeLists(postings, range, DecodedPostings.MAX_PENDING_COUNT);
+        drainPostings(0);
+    }
+
+    private void drainPostings(int maxPendingCount) {
+        DecodedPostings decoded = buffers.postings;
+        if (decoded.count > maxPendingCount) {
+            TileKernels.splitPostings(decoded.values, decoded.count, buffers.addends);
+            TileKernels.addPostings(decoded.values, buffers.addends, decoded.count, buffers.sums);
+            decoded.count = 0;
+        }
+    }
+
+    /** Passes the bitmaps to the chunk, which adds them while it drains the tiles. */
+    void selectBitmaps(@Nullable Postings[] postings, LengthRange range) {
+        buffers.chunk.clearBitmaps();
+        for (int i = 0; i < plan.denseCount; i++) {
+            int term = plan.denseTerms[i];
+            if (postings[term] instanceof MappedPostings mapped && mapped.hasBitmap(range)) {
+                buffers.chunk.addBitmap(mapped.getSingleAddress(range), plan.getSingleWeight(term));
             }
         }
     }
 
-    /** Adds the bitmaps and the columns to the packed sums of offsets [start, end). */
-    void addDenseTiers(@Nullable Postings[] postings, LengthRange range, int start, int end) {
+    /** Adds the columns to the tiles of offsets [start, end). */
+    void addColumns(@Nullable Postings[] postings, LengthRange range, int start, int end) {
+        float maxNorm = bm25.approximateNorm(range.getMaxLength(Math.min(end, range.rowCount()) - 1));
         for (int i = 0; i < plan.denseCount; i++) {
             int term = plan.denseTerms[i];
-            MappedPostings mapped = (MappedPostings) Objects.requireNonNull(postings[term]);
-            if (mapped.hasBitmap(range)) {
-                SumKernels.addBitmap(
-                        mapped.getSingleAddress(range), start, end, plan.getSingleWeight(term), buffers.sums);
-            } else {
-                float maxNorm = bm25.approximateNorm(range.getMaxLength(Math.min(end, range.rowCount()) - 1));
+            if (postings[term] instanceof MappedPostings mapped && mapped.hasColumn(range)) {
                 GainCurve curve = GainCurve.createCurve(plan.getWeight(term), maxNorm, mapped.getMaxFrequency(range));
-                SumKernels.addColumn(mapped.getSingleAddress(range), start, end, curve, buffers.sums);
+                TileKernels.transposeColumn(
+                        mapped.getSingleAddress(range),
+                        Long.SIZE * range.getWordCount(),
+                        start,
+                        end,
+                        buffers.chunk.frequencyPairs);
+                TileKernels.addColumn(buffers.chunk.frequencyPairs, start, end, curve, buffers.sums);
             }
         }
     }
 
     private void prefetchLists(@Nullable Postings[] postings, LengthRange range) {
-        if (plan.listCount < MIN_PREFETCHED_LIST_COUNT) {
+        if (plan.countLists() < MIN_PREFETCHED_LIST_COUNT) {
             return;
         }
-        for (int i = 0; i < plan.listCount; i++) {
-            if (postings[TierOrder.getTerm(plan.listTiers[i])] instanceof MappedPostings mapped) {
-                if (TierOrder.isSingle(plan.listTiers[i])) {
-                    mapped.prefetchSingleList(range, prefetcher);
-                } else {
-                    mapped.prefetchCountedList(range, prefetcher);
-                }
+        int checksum = 0;
+        for (int i = 0; i < plan.countedListCount; i++) {
+            if (postings[plan.countedListTerms[i]] instanceof MappedPostings mapped) {
+                checksum += mapped.prefetchCountedList(range);
             }
         }
-        prefetcher.loadLines();
-    }
-
-    /** Decodes a list to {@code start} in the buffer, and returns its end. */
-    private int decodeList(@Nullable Postings[] postings, LengthRange range, int tier, int start) {
-        int term = TierOrder.getTerm(tier);
-        Postings termPostings = Objects.requireNonNull(postings[term]);
-        if (TierOrder.isSingle(tier)) {
-            return ((MappedPostings) termPostings)
-                    .decodeSingleList(range, plan.getSingleWeight(term), buffers.postings, start);
+        for (int i = 0; i < plan.singleListCount; i++) {
+            checksum += ((MappedPostings) Objects.requireNonNull(postings[plan.singleListTerms[i]]))
+                    .prefetchSingleList(range);
         }
-        int includedSum = plan.isHalfOpen(term) || termPostings.hasBitmap(range) ? plan.getSingleWeight(term) : 0;
-        return termPostings.decodeCountedList(
-                range, new GainWeights(plan.getWeight(term), includedSum, bm25.normPerToken), buffers.postings, start);
+        prefetcher.keepResult(checksum);
     }
 }

@@ -2,7 +2,7 @@ package io.tidemark.index.keyword.segment;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.tidemark.index.keyword.postings.GainWeights;
+import io.tidemark.index.keyword.postings.Gains;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.text.Bm25Formula;
 import java.util.Arrays;
@@ -107,7 +107,7 @@ final class RangeLayout {
 
     /** Returns how many times as much a single occurrence scores in the shorter row. */
     private static double computeScoreRatio(double shorterLength, double longerLength, double averageLength) {
-        double baseLength = averageLength * (1 + GainWeights.BASE_NORM) / (Bm25Formula.K1 * Bm25Formula.B);
+        double baseLength = averageLength * (1 + Gains.BASE_NORM) / (Bm25Formula.K1 * Bm25Formula.B);
         return (baseLength + longerLength) / (baseLength + shorterLength);
     }
 

@@ -2,52 +2,53 @@ package io.tidemark.index.keyword.postings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.foreign.Arena;
+import io.tidemark.index.KernelTestBase;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-public class DecodeKernelsTest {
-    private static final int POSTING_COUNT = 37;
-
+public class DecodeKernelsTest extends KernelTestBase {
     @Test
-    void weighsPostingsAsTheScalarDefinitionAtAnyWeight() {
-        Random random = new Random(1);
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment frequencies = arena.allocate(POSTING_COUNT + Postings.DECODE_PADDING);
-            for (int trial = 0; trial < 2_000; trial++) {
-                for (int row = 0; row < POSTING_COUNT; row++) {
-                    frequencies.set(ValueLayout.JAVA_BYTE, row, (byte) random.nextInt(1, Postings.SATURATED_FREQUENCY));
-                }
-                float weight = (float) Math.pow(10, random.nextDouble(-12, 2));
-                float normPerToken = (float) Math.pow(10, random.nextDouble(-6, 1));
-                assertSummands(
-                        frequencies,
-                        1 << random.nextInt(19),
-                        new GainWeights(weight, random.nextBoolean() ? (int) weight + 1 : 0, normPerToken));
+    void summandsBoundTheExactGainTightlyAtAnyWeight() {
+        DecodedPostings decoded = new DecodedPostings();
+        for (int trial = 0; trial < 5 * TRIAL_COUNT; trial++) {
+            int size = drawInteger(1, 200);
+            byte[] frequencies = drawBytes(size + Postings.DECODE_PADDING, 1, Postings.SATURATED_FREQUENCY);
+            short[] rows = drawShorts(size + Postings.DECODE_PADDING, 0, Character.MAX_VALUE);
+            int[] elements = IntStream.range(0, size)
+                    .map(i -> ArrayPostings.createPosting((char) rows[i], frequencies[i]))
+                    .toArray();
+            int length = 1 << random.nextInt(19);
+            float[] lengths = {(float) length};
+            float normPerToken = (float) Math.pow(10, random.nextDouble(-6, -1));
+            double norm = Gains.BASE_NORM + (double) normPerToken * length;
+            float weight =
+                    (float) (16_000 * Math.pow(10, -random.nextDouble(random.nextBoolean() ? 2 : 16)) / (1 + norm));
+            int singleWeight = (int) weight + 1;
+
+            decoded.count = 0;
+            DecodeKernels.decodeCountedList(
+                    copyToNative(MemorySegment.ofArray(rows)).address(),
+                    copyToAddress(frequencies),
+                    size,
+                    singleWeight,
+                    weight,
+                    decoded);
+            DecodeKernels.decodeArray(elements, 0, size, singleWeight, weight, decoded);
+            decoded.weighPostings(
+                    new LengthRange(0, 0, 1 << 16, length, length, true, 16, lengths, lengths, lengths[0], 0),
+                    normPerToken);
+
+            assertThat(decoded.count).isEqualTo(2 * size);
+            for (int i = 0; i < decoded.count; i++) {
+                // No text has a token more often than 2^27 times, even with the highest weight of a field.
+                double frequency =
+                        frequencies[i % size] == Postings.SATURATED_FREQUENCY ? 1 << 27 : frequencies[i % size];
+                double exact = weight * (1 + norm) * frequency / (frequency + norm);
+                assertThat((short) decoded.values[i]).isEqualTo(rows[i % size]);
+                assertThat((double) (decoded.values[i] >> Character.SIZE))
+                        .isBetween(exact * (1 - 1e-6), exact * 1.001 + 2);
             }
-        }
-    }
-
-    private static void assertSummands(MemorySegment frequencies, int length, GainWeights weights) {
-        float[] lengths = {(float) length};
-        LengthRange range =
-                new LengthRange(0, 0, POSTING_COUNT, length, length, true, 16, lengths, lengths, lengths[0], 0);
-        int[] postings =
-                IntStream.range(0, POSTING_COUNT + Postings.DECODE_PADDING).toArray();
-
-        DecodeKernels.weighPostings(frequencies.address(), POSTING_COUNT, range, weights, postings, 0);
-
-        for (int row = 0; row < POSTING_COUNT; row++) {
-            int summand = postings[row] >> Character.SIZE;
-            int expected =
-                    weights.weighPosting(range, row, frequencies.get(ValueLayout.JAVA_BYTE, row)) >> Character.SIZE;
-            assertThat(postings[row] & Character.MAX_VALUE).isEqualTo(row);
-            // The two round differently next to an integer, but a matching row's sum is never 0.
-            assertThat(summand).as("%s", weights).isBetween(Math.max(0, expected - 1), expected + 1);
-            assertThat(summand + weights.includedSum()).as("%s", weights).isPositive();
         }
     }
 }

@@ -38,6 +38,7 @@ public class PostingKernelsTest extends KernelTestBase {
 
     @Test
     void decodesAndSearchesUniformAndClusteredLists() {
+        DecodedPostings postings = new DecodedPostings();
         for (int trial = 0; trial < TRIAL_COUNT; trial++) {
             int rowCount = drawInteger(1, LengthRange.MAX_ROW_COUNT);
             int firstRow = random.nextBoolean() ? 0 : drawInteger(0, rowCount - 1);
@@ -55,10 +56,10 @@ public class PostingKernelsTest extends KernelTestBase {
                     .toArray();
             long[] candidates = {random.nextLong()};
             int[] indexes = new int[Long.SIZE];
-            int[] postings = new int[list.length + Postings.DECODE_PADDING];
+            postings.count = 0;
             int summand = drawInteger(0, Short.MAX_VALUE);
 
-            DecodeKernels.decodeList(address, list.length, summand, postings, 0);
+            DecodeKernels.decodeSingleList(address, list.length, summand, postings);
             long[] found = {
                 ListKernels.searchList(
                         address,
@@ -70,7 +71,7 @@ public class PostingKernelsTest extends KernelTestBase {
                         0)
             };
 
-            assertThat(Arrays.copyOf(postings, list.length))
+            assertThat(Arrays.copyOf(postings.values, list.length))
                     .isEqualTo(Arrays.stream(list)
                             .map(row -> (summand << 16) | row)
                             .toArray());

@@ -3,11 +3,10 @@ package io.tidemark.index.keyword.postings;
 import io.tidemark.text.Bm25Formula;
 
 /**
- * Converts a counted posting to a 15-bit summand: {@code weight * gain}, rounded up by at most 1, minus {@code
- * includedSum}. The <i>gain</i> is the posting's BM25 score relative to that of one occurrence. It grows with the row's
- * <i>norm</i>, which is linear in its length, but only slowly.
+ * Bounds a posting's BM25 score in float32. Its <i>gain</i> is its score relative to that of one occurrence. That grows with the
+ * row's <i>norm</i>, which is linear in its length, but only slowly.
  */
-public record GainWeights(float weight, int includedSum, float normPerToken) {
+public final class Gains {
     public static final float BASE_NORM = (float) (Bm25Formula.K1 * (1 - Bm25Formula.B));
 
     /** By stored frequency. A saturated one counts as infinite, which keeps a bound valid. */
@@ -18,6 +17,8 @@ public record GainWeights(float weight, int includedSum, float normPerToken) {
             INVERSE_FREQUENCIES[frequency] = 1f / frequency;
         }
     }
+
+    private Gains() {}
 
     /** Returns the share of its idf that a term scores: 0 if {@code storedFrequency} is 0. */
     public static float computeImpact(int storedFrequency, float norm) {
@@ -30,11 +31,5 @@ public record GainWeights(float weight, int includedSum, float normPerToken) {
 
     private static float computeDivisor(int storedFrequency, float norm) {
         return 1 + norm * INVERSE_FREQUENCIES[storedFrequency & Postings.SATURATED_FREQUENCY];
-    }
-
-    /** Returns {@code summand << 16 | row}, for a {@code row} that is relative to the range. */
-    int weighPosting(LengthRange range, int row, int storedFrequency) {
-        float norm = BASE_NORM + normPerToken * range.getMaxLength(row);
-        return (((int) (weight * computeGain(storedFrequency, norm)) + 1 - includedSum) << Character.SIZE) | row;
     }
 }

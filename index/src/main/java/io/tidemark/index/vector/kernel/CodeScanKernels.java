@@ -2,6 +2,7 @@ package io.tidemark.index.vector.kernel;
 
 import static io.tidemark.index.vector.kernel.NativeMemory.ADDRESS_MASK;
 import static io.tidemark.index.vector.kernel.NativeMemory.ALL;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 
@@ -36,6 +37,9 @@ public final class CodeScanKernels {
 
     /** Whether {@link #scanWithWholeTables} is available. */
     public static final boolean HAS_WHOLE_TABLES = LANE_COUNT == ENTRY_COUNT;
+
+    /** {@link #scanSlots} takes as long for this many slots as the other kernels do for a block. */
+    public static final int SLOTS_PER_BLOCK_COST = HAS_WHOLE_TABLES ? 1 : 192 / LANE_COUNT;
 
     private CodeScanKernels() {}
 
@@ -167,6 +171,54 @@ public final class CodeScanKernels {
             mask = masks[block] & ~mask;
             keptMasks[block] = mask;
             keptBlocks |= ((mask | -mask) >>> 63) << block;
+        }
+        return keptBlocks;
+    }
+
+    /** Sums only the slots in {@code masks}, one at a time. Each of {@code blocks} must have one. */
+    public static long scanSlots(
+            long codeAddress,
+            long blockBytes,
+            long blocks,
+            byte[] tables,
+            byte minimumSum,
+            long[] masks,
+            long[] keptMasks,
+            long sumAddress) {
+        long keptBlocks = 0;
+        // The finished and the kept slots of the current block. An inner loop would end in an unpredictable branch.
+        long finishedSlots = 0;
+        long keptSlots = 0;
+        for (long remaining = blocks; remaining != 0; ) {
+            int block = Long.numberOfTrailingZeros(remaining);
+            long slots = masks[block] & ~finishedSlots;
+            int slot = Long.numberOfTrailingZeros(slots);
+            long codes = (codeAddress + block * blockBytes + slot) & ADDRESS_MASK;
+            int sum = tables[ALL.get(JAVA_BYTE, codes) & 63]
+                    + tables[64 + (ALL.get(JAVA_BYTE, codes + 64) & 63)]
+                    + tables[128 + (ALL.get(JAVA_BYTE, codes + 128) & 63)]
+                    + tables[192 + (ALL.get(JAVA_BYTE, codes + 192) & 63)]
+                    + tables[256 + (ALL.get(JAVA_BYTE, codes + 256) & 63)]
+                    + tables[320 + (ALL.get(JAVA_BYTE, codes + 320) & 63)]
+                    + tables[384 + (ALL.get(JAVA_BYTE, codes + 384) & 63)]
+                    + tables[448 + (ALL.get(JAVA_BYTE, codes + 448) & 63)]
+                    + tables[512 + (ALL.get(JAVA_BYTE, codes + 512) & 63)]
+                    + tables[576 + (ALL.get(JAVA_BYTE, codes + 576) & 63)]
+                    + tables[640 + (ALL.get(JAVA_BYTE, codes + 640) & 63)]
+                    + tables[704 + (ALL.get(JAVA_BYTE, codes + 704) & 63)]
+                    + tables[768 + (ALL.get(JAVA_BYTE, codes + 768) & 63)]
+                    + tables[832 + (ALL.get(JAVA_BYTE, codes + 832) & 63)]
+                    + tables[896 + (ALL.get(JAVA_BYTE, codes + 896) & 63)]
+                    + tables[960 + (ALL.get(JAVA_BYTE, codes + 960) & 63)];
+            ALL.set(JAVA_BYTE, (sumAddress + (long) block * BLOCK_SLOT_COUNT + slot) & ADDRESS_MASK, (byte) sum);
+            keptSlots |= (long) ((minimumSum - 1 - (byte) sum) >>> 31) << slot;
+            keptMasks[block] = keptSlots;
+            keptBlocks |= ((keptSlots | -keptSlots) >>> 63) << block;
+            slots &= slots - 1;
+            long continuation = (slots | -slots) >> 63;
+            finishedSlots = (finishedSlots | (1L << slot)) & continuation;
+            keptSlots &= continuation;
+            remaining &= remaining + ~continuation;
         }
         return keptBlocks;
     }

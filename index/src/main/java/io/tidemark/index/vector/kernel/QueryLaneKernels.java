@@ -15,7 +15,8 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Computes the sums of {@link CodeScanKernels} for one block with a query in each lane. Tables are indexed [subspace][entry][lane], so a code
- * is an address, and a lookup for all queries is one load and no permute. Sums are indexed [slot][lane].
+ * is an address, and a lookup for all queries is one load and no permute. Sums are indexed [slot % laneCount][slot / laneCount][lane],
+ * which is the order of bits that transposing the lanes' masks gives most cheaply.
  *
  * <p>The subspaces are written out, because the compiler does not unroll their loop, which takes twice as long.
  */
@@ -70,7 +71,10 @@ public final class QueryLaneKernels {
             sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 896 * LANE_COUNT, ORDER));
             entry = tables + (ALL.get(JAVA_BYTE, codes + 960) & 0xFFL) * LANE_COUNT;
             sums = sums.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 960 * LANE_COUNT, ORDER));
-            sums.intoMemorySegment(ALL, (sumAddress + slot * LANE_COUNT) & ADDRESS_MASK, ORDER);
+            sums.intoMemorySegment(
+                    ALL,
+                    (sumAddress + (slot & (LANE_COUNT - 1)) * Long.SIZE + (slot & -LANE_COUNT)) & ADDRESS_MASK,
+                    ORDER);
         }
     }
 
@@ -127,45 +131,49 @@ public final class QueryLaneKernels {
             entry = tables + (ALL.get(JAVA_BYTE, codes + 960) & 0xFFL) * PAIR_BYTES;
             low = low.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1920 * LANE_COUNT, ORDER));
             high = high.add(ByteVector.fromMemorySegment(BYTES, ALL, entry + 1921 * LANE_COUNT, ORDER));
-            long output = (sumAddress + slot * PAIR_BYTES) & ADDRESS_MASK;
+            long output = (sumAddress + (slot & (PAIR_BYTES - 1)) * Long.SIZE + (slot & -PAIR_BYTES)) & ADDRESS_MASK;
             low.intoMemorySegment(ALL, output, ORDER);
             high.intoMemorySegment(ALL, output + LANE_COUNT, ORDER);
         }
     }
 
     /**
-     * Sets {@code keptLanes[slot]} to the lanes of {@code laneMasks[slot * MASK_STRIDE + block]} whose sum reaches their minimum. Returns the
-     * slots that keep a lane. The memory of the sums must have 64 bytes for each slot.
+     * Sets the first {@code wordCount} words to those of the block's transposed {@code masks}, without the sums below their minimum.
+     * {@code minimumSums} has a value for each lane, repeated to fill 64 bytes. Returns a bit for each word that is not zero.
      */
-    public static long selectLanes(
-            long sumAddress, int laneCount, byte[] minimumSums, long[] laneMasks, int block, long[] keptLanes) {
+    public static long selectSums(
+            long sumAddress, byte[] minimumSums, long[] masks, int block, long[] words, int wordCount) {
         ByteVector lowMinimums = ByteVector.fromArray(BYTES, minimumSums, 0);
         ByteVector highMinimums = ByteVector.fromArray(BYTES, minimumSums, VECTOR_LANE_COUNT % Long.SIZE);
-        for (int slot = 0; slot < BLOCK_SLOT_COUNT; slot++) {
-            long sums = (sumAddress + (long) slot * laneCount) & ADDRESS_MASK;
-            long excluded = ByteVector.fromMemorySegment(BYTES, ALL, sums, ORDER)
-                    .lt(lowMinimums)
-                    .toLong();
-            if (LANE_COUNT < Long.SIZE) {
-                excluded |= ByteVector.fromMemorySegment(BYTES, ALL, sums + LANE_COUNT, ORDER)
-                                .lt(highMinimums)
+        long keptWords = 0;
+        for (int index = 0; index < wordCount; index++) {
+            long sums = (sumAddress + (long) index * Long.SIZE) & ADDRESS_MASK;
+            long excluded = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += 2 * VECTOR_LANE_COUNT) {
+                excluded |= ByteVector.fromMemorySegment(BYTES, ALL, sums + lane, ORDER)
+                                .lt(lowMinimums)
                                 .toLong()
-                        << LANE_COUNT;
+                        << lane;
+                if (LANE_COUNT < Long.SIZE) {
+                    excluded |= ByteVector.fromMemorySegment(BYTES, ALL, sums + lane + LANE_COUNT, ORDER)
+                                    .lt(highMinimums)
+                                    .toLong()
+                            << (lane + VECTOR_LANE_COUNT);
+                }
             }
-            keptLanes[slot] = laneMasks[slot * MASK_STRIDE + block] & ~excluded;
+            long word = masks[index * MASK_STRIDE + block] & ~excluded;
+            words[index] = word;
+            keptWords |= ((word | -word) >>> 63) << index;
         }
-        long emptySlots = 0;
-        for (int slot = 0; slot < BLOCK_SLOT_COUNT; slot += LONGS.length()) {
-            emptySlots |= LongVector.fromArray(LONGS, keptLanes, slot).eq(0).toLong() << slot;
-        }
-        return ~emptySlots;
+        return keptWords;
     }
 
-    /** Transposes the 64 x 64 bits of at least each block in [startBlock, endBlock), from a word for each lane to one for each slot. */
-    public static void transposeMasks(long[] masks, int startBlock, int endBlock) {
-        long lowBits = 0xFFFF_FFFFL;
-        for (int distance = Integer.SIZE; distance > 0; distance >>= 1, lowBits ^= lowBits << distance) {
-            for (int pair = 0; pair < Integer.SIZE; pair++) {
+    /** Reorders the bits of at least each block in [startBlock, endBlock), from a word of slots for each lane to the order of the sums. */
+    public static void transposeMasks(long[] masks, int laneCount, int startBlock, int endBlock) {
+        for (int distance = 1; distance < laneCount; distance *= 2) {
+            // Alternate runs of distance set and clear bits.
+            long lowBits = Long.divideUnsigned(-1L, (1L << distance) + 1);
+            for (int pair = 0; pair < laneCount / 2; pair++) {
                 int first = (pair + (pair & -distance)) * MASK_STRIDE;
                 int second = first + distance * MASK_STRIDE;
                 for (int block = startBlock & -LONGS.length(); block < endBlock; block += LONGS.length()) {

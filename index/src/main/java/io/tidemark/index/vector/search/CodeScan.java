@@ -6,6 +6,7 @@ import io.tidemark.index.filter.LaneFilter;
 import io.tidemark.index.filter.PositionSet;
 import io.tidemark.index.filter.RowMatches;
 import io.tidemark.index.vector.code.QueryCode;
+import io.tidemark.index.vector.kernel.CodeScanKernels;
 import io.tidemark.index.vector.store.ListOrder;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ final class CodeScan {
     private static final int LIST_ORDER_SLOTS_PER_TEST = 2048;
 
     /** In list order, a denser mask skips few blocks, and reading it costs more than testing the candidates. */
-    private static final int MIN_SLOTS_PER_MASKED_MATCH = 24;
+    private static final int MIN_SLOTS_PER_MASKED_MATCH = CodeScanKernels.HAS_WHOLE_TABLES ? 24 : 12;
 
     final SourceMatches source;
     final CandidateList candidates;
@@ -115,6 +116,17 @@ final class CodeScan {
     /** Counts the blocks that the scan needs, before its mask. */
     int getBlockCount() {
         return blockCount;
+    }
+
+    /** Estimates the time of a separate scan, as a share of that for all blocks. */
+    double estimateCostShare() {
+        double share = (double) blockCount / Math.ceilDiv(source.view().getSlotCount(), BLOCK_SLOT_COUNT);
+        if (mask == null) {
+            return share;
+        }
+        double blockShare = mask instanceof SlotMask.ShiftedBits bits ? bits.estimateBlockShare() : 1;
+        return share
+                * Math.min(blockShare, liveMatchesPerSlot * BLOCK_SLOT_COUNT / CodeScanKernels.SLOTS_PER_BLOCK_COST);
     }
 
     /** Scores the matching candidates in {@code region}, and passes the visible ones that reach its minimum score to {@code consumer}. */

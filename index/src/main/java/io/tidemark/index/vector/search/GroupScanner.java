@@ -21,7 +21,7 @@ final class GroupScanner {
     private final MemorySegment sums = Arena.ofAuto().allocate(3L * MAX_SUM_COUNT, Prefetcher.LINE_BYTES);
 
     private final long[] masks = new long[Long.SIZE * MASK_STRIDE];
-    private final long[] keptLanes = new long[BLOCK_SLOT_COUNT];
+    private final long[] keptSums = new long[BLOCK_SLOT_COUNT];
 
     // For each lane.
     private final byte[] minimumSums = new byte[Long.SIZE];
@@ -33,33 +33,33 @@ final class GroupScanner {
         int separateCost = 0;
         for (ScanCursor cursor : cursors) {
             blocks |= cursor.pendingBlocks;
-            separateCost += Long.bitCount(cursor.pendingBlocks);
+            separateCost += cursor.estimateCost();
         }
-        if (separateCost <= (Long.bitCount(blocks) + 1) * QueryGroup.estimateScanCost(group.laneCount)) {
+        if (separateCost / CodeScanKernels.SLOTS_PER_BLOCK_COST
+                <= (Long.bitCount(blocks) + 1) * QueryGroup.estimateScanCost(group.laneCount)) {
             return;
         }
-        prepareLanes(cursors, blocks);
+        prepareLanes(cursors, group.laneCount, blocks);
         for (long remaining = blocks; remaining != 0; remaining &= remaining - 1) {
             int block = Long.numberOfTrailingZeros(remaining);
             computeSums(window.getCodeAddress() + block * window.blockBytes, group, cursors[0].code);
-            long slots =
-                    QueryLaneKernels.selectLanes(sums.address(), group.laneCount, minimumSums, masks, block, keptLanes);
-            appendCandidates(
-                    (window.getFirstBlock() + block) * BLOCK_SLOT_COUNT,
-                    slots & window.slotMasks[block],
-                    group.laneCount);
+            long words =
+                    QueryLaneKernels.selectSums(sums.address(), minimumSums, masks, block, keptSums, group.laneCount);
+            appendCandidates((window.getFirstBlock() + block) * BLOCK_SLOT_COUNT, words, group.laneCount);
         }
     }
 
-    private void prepareLanes(ScanCursor[] cursors, long blocks) {
+    private void prepareLanes(ScanCursor[] cursors, int laneCount, long blocks) {
         int startBlock = Long.numberOfTrailingZeros(blocks);
         int endBlock = Long.SIZE - Long.numberOfLeadingZeros(blocks);
-        long unusedLanes = -1L;
+        long unusedLanes = -1L >>> -laneCount;
         for (ScanCursor cursor : cursors) {
             int lane = cursor.scan.query.lane;
             int offset = lane * MASK_STRIDE;
             unusedLanes &= ~(1L << lane);
-            minimumSums[lane] = cursor.getMinimumSum();
+            for (int index = lane; index < minimumSums.length; index += laneCount) {
+                minimumSums[index] = cursor.getMinimumSum();
+            }
             candidates[lane] = cursor.candidates;
             System.arraycopy(cursor.slotMasks, startBlock, masks, offset + startBlock, endBlock - startBlock);
             for (long skipped = blocks & ~cursor.pendingBlocks; skipped != 0; skipped &= skipped - 1) {
@@ -71,7 +71,7 @@ final class GroupScanner {
             int offset = Long.numberOfTrailingZeros(unusedLanes) * MASK_STRIDE;
             Arrays.fill(masks, offset + startBlock, offset + endBlock, 0);
         }
-        QueryLaneKernels.transposeMasks(masks, startBlock, endBlock);
+        QueryLaneKernels.transposeMasks(masks, laneCount, startBlock, endBlock);
     }
 
     private void computeSums(long codeAddress, QueryGroup group, QueryCode code) {
@@ -87,7 +87,7 @@ final class GroupScanner {
             CodeScanKernels.addToTotals(sums.address(), runs, (short) (chunk == 0 ? 0 : -1), totalAddress);
         }
         CodeScanKernels.scaleTotals(
-                totalAddress, runs, code.getTotalFactor(), Byte.MIN_VALUE, keptLanes, keptLanes, sums.address());
+                totalAddress, runs, code.getTotalFactor(), Byte.MIN_VALUE, keptSums, keptSums, sums.address());
     }
 
     private void sumChunk(long codeAddress, QueryGroup group, int chunk) {
@@ -98,18 +98,19 @@ final class GroupScanner {
         }
     }
 
-    private void appendCandidates(int firstSlot, long slots, int laneCount) {
+    private void appendCandidates(int firstSlot, long words, int laneCount) {
         long sumAddress = sums.address();
-        for (long remaining = slots; remaining != 0; ) {
-            int slot = Long.numberOfTrailingZeros(remaining);
-            long lanes = keptLanes[slot];
-            int lane = Long.numberOfTrailingZeros(lanes);
-            candidates[lane].addCandidate(
-                    firstSlot + slot, NativeMemory.getByte(sumAddress + (long) slot * laneCount + lane));
-            // An inner loop over the slot's lanes would end in an unpredictable branch.
-            lanes &= lanes - 1;
-            keptLanes[slot] = lanes;
-            remaining &= remaining - (~(lanes | -lanes) >>> 63);
+        for (long remaining = words; remaining != 0; ) {
+            int index = Long.numberOfTrailingZeros(remaining);
+            long word = keptSums[index];
+            int bit = Long.numberOfTrailingZeros(word);
+            candidates[bit & (laneCount - 1)].addCandidate(
+                    firstSlot + index + (bit & -laneCount),
+                    NativeMemory.getByte(sumAddress + (long) index * Long.SIZE + bit));
+            // An inner loop over the word's bits would end in an unpredictable branch.
+            word &= word - 1;
+            keptSums[index] = word;
+            remaining &= remaining - (~(word | -word) >>> 63);
         }
     }
 }

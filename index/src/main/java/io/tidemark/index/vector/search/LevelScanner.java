@@ -16,44 +16,44 @@ final class LevelScanner {
 
     private final long[] candidateMasks = new long[CodeScanKernels.MAX_BLOCK_COUNT];
 
-    /** Appends the slots of {@code blocks} and {@code slotMasks} whose sum reaches {@code minimumSum}. */
+    /**
+     * Appends the slots of {@code blocks} and {@code slotMasks} whose sum reaches {@code minimumSum}.
+     *
+     * @param isSparse whether to sum single slots; each of {@code blocks} must then have one
+     */
     void collectCandidates(
             ScanWindow window,
             long blocks,
             long[] slotMasks,
+            boolean isSparse,
             QueryCode code,
             byte minimumSum,
             CandidateList candidates) {
-        long address = window.getCodeAddress();
-        long keptBlocks = code.getChunkCount() == 1
-                ? scanChunk(address, window.blockBytes, blocks, code.getTables(0), minimumSum, slotMasks)
-                : scanChunks(address, window.blockBytes, blocks, code, minimumSum, slotMasks);
-        candidates.addBlocks(window.getFirstBlock() * BLOCK_SLOT_COUNT, keptBlocks, candidateMasks, sums.address());
-    }
-
-    private long scanChunks(
-            long address, long blockBytes, long blocks, QueryCode query, byte minimumSum, long[] slotMasks) {
-        long totalAddress = sums.address() + ScanWindow.SLOT_COUNT;
-        for (int chunk = 0; chunk < query.getChunkCount(); chunk++) {
-            scanChunk(
-                    address + (long) chunk * SUBSPACE_COUNT * BLOCK_SLOT_COUNT,
-                    blockBytes,
-                    blocks,
-                    query.getTables(chunk),
-                    Byte.MIN_VALUE,
-                    slotMasks);
-            CodeScanKernels.addToTotals(sums.address(), blocks, (short) (chunk == 0 ? 0 : -1), totalAddress);
+        long sumAddress = sums.address();
+        long totalAddress = sumAddress + ScanWindow.SLOT_COUNT;
+        int chunkCount = code.getChunkCount();
+        long keptBlocks = 0;
+        for (int chunk = 0; chunk < chunkCount; chunk++) {
+            long address = window.getCodeAddress() + (long) chunk * SUBSPACE_COUNT * BLOCK_SLOT_COUNT;
+            byte[] tables = code.getTables(chunk);
+            if (isSparse) {
+                keptBlocks = CodeScanKernels.scanSlots(
+                        address, window.blockBytes, blocks, tables, minimumSum, slotMasks, candidateMasks, sumAddress);
+            } else if (CodeScanKernels.HAS_WHOLE_TABLES) {
+                keptBlocks = CodeScanKernels.scanWithWholeTables(
+                        address, window.blockBytes, blocks, tables, minimumSum, slotMasks, candidateMasks, sumAddress);
+            } else {
+                keptBlocks = CodeScanKernels.scanWithHalfTables(
+                        address, window.blockBytes, blocks, tables, minimumSum, slotMasks, candidateMasks, sumAddress);
+            }
+            if (chunkCount > 1) {
+                CodeScanKernels.addToTotals(sumAddress, blocks, (short) (chunk == 0 ? 0 : -1), totalAddress);
+            }
         }
-        return CodeScanKernels.scaleTotals(
-                totalAddress, blocks, query.getTotalFactor(), minimumSum, slotMasks, candidateMasks, sums.address());
-    }
-
-    private long scanChunk(
-            long address, long blockBytes, long blocks, byte[] tables, byte minimumSum, long[] slotMasks) {
-        return CodeScanKernels.HAS_WHOLE_TABLES
-                ? CodeScanKernels.scanWithWholeTables(
-                        address, blockBytes, blocks, tables, minimumSum, slotMasks, candidateMasks, sums.address())
-                : CodeScanKernels.scanWithHalfTables(
-                        address, blockBytes, blocks, tables, minimumSum, slotMasks, candidateMasks, sums.address());
+        if (chunkCount > 1) {
+            keptBlocks = CodeScanKernels.scaleTotals(
+                    totalAddress, blocks, code.getTotalFactor(), minimumSum, slotMasks, candidateMasks, sumAddress);
+        }
+        candidates.addBlocks(window.getFirstBlock() * BLOCK_SLOT_COUNT, keptBlocks, candidateMasks, sumAddress);
     }
 }

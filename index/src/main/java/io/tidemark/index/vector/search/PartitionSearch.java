@@ -49,7 +49,7 @@ final class PartitionSearch implements LevelCollector.RowConsumer {
         this.rule = rule;
         this.sources = sources;
         this.scoredRows = scoredRows;
-        predictedCount = ScanPredictor.predictCandidateCount(rule, LevelCollector.estimateLiveCount(sources));
+        predictedCount = query.predictor.predictCandidateCount(rule, LevelCollector.estimateLiveCount(sources));
         collector = new LevelCollector(query, sources, rule.usesLists(), predictedCount);
         leadingScores = new LeadingScores(rule);
         band = createEmptyBand(rule.getFirstListScore(), ListScores.END_SCORE);
@@ -161,7 +161,7 @@ final class PartitionSearch implements LevelCollector.RowConsumer {
     private void countMatches() {
         hasCountedMatches = true;
         sources.forEach(SourceMatches::makeEstimateExact);
-        predictedCount = ScanPredictor.predictCandidateCount(rule, LevelCollector.estimateLiveCount(sources));
+        predictedCount = query.predictor.predictCandidateCount(rule, LevelCollector.estimateLiveCount(sources));
         collector = new LevelCollector(query, sources, rule.usesLists(), getTargetCount());
     }
 

@@ -48,11 +48,12 @@ final class QueryGroup {
     }
 
     /** Returns the measured time of a group's scan, in scans of one query. See journal/query-lanes.md. */
-    static int estimateScanCost(int queryCount) {
+    static int estimateScanCost(int laneCount) {
         if (CodeScanKernels.HAS_WHOLE_TABLES) {
-            return MAX_SIZE;
+            // One permute then serves 64 rows, as one load does 64 queries, so no batch forms a group.
+            return Short.MAX_VALUE;
         }
-        return (queryCount <= VECTOR_LANE_COUNT ? 9 : 14) * Math.min(VECTOR_LANE_COUNT, 32) / 32;
+        return (laneCount <= VECTOR_LANE_COUNT ? 9 : 14) * Math.min(VECTOR_LANE_COUNT, 32) / 32;
     }
 
     long getTableAddress(int chunk) {

@@ -1,5 +1,7 @@
 package io.tidemark.index.vector.search;
 
+import static io.tidemark.index.vector.kernel.CodeScanKernels.SLOTS_PER_BLOCK_COST;
+
 import io.tidemark.index.vector.code.QueryCode;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,9 @@ final class ScanCursor {
 
     private final @Nullable SlotMask mask;
     private final long @Nullable [] selectedBlocks;
+
+    /** In the current window; unbounded without a mask. */
+    private int maskedSlotCount = Integer.MAX_VALUE;
 
     private int minimumLevel;
     private int reportCount;
@@ -49,6 +54,16 @@ final class ScanCursor {
         return (byte) (minimumLevel + Byte.MIN_VALUE);
     }
 
+    /** Returns true if summing the pending blocks' single slots takes less time than summing them whole. */
+    boolean isSparse() {
+        return maskedSlotCount < SLOTS_PER_BLOCK_COST * Long.bitCount(pendingBlocks);
+    }
+
+    /** Estimates the time of scanning the pending blocks separately, in single slots. */
+    int estimateCost() {
+        return Math.min(maskedSlotCount, SLOTS_PER_BLOCK_COST * Long.bitCount(pendingBlocks));
+    }
+
     /** Sets and returns {@link #pendingBlocks}. Call it outside a protected read, because it can report candidates. */
     long enterWindow(ScanWindow window) {
         if (candidates.getCount() >= reportCount) {
@@ -69,6 +84,7 @@ final class ScanCursor {
                 blocks |= Long.lowestOneBit(remaining) & (-blockMatchCount >> 31);
                 matchCount += blockMatchCount;
             }
+            maskedSlotCount = matchCount;
             // In row order the matches can be adjacent, as those of a date range are.
             slotCount = selectedBlocks == null ? matchCount : slotCount;
         }

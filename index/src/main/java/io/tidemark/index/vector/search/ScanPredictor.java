@@ -12,13 +12,21 @@ final class ScanPredictor {
     /** A second scan of a large partition shares its memory reads with few queries, and so costs several first ones. */
     private static final double LISTED_CANDIDATE_FACTOR = 1.6;
 
+    /** A second scan has no group, and so costs about four first ones without AVX-512 VBMI. */
+    private static final double FLAT_CANDIDATE_FACTOR = 1.3;
+
     /** In standard deviations of an estimate's error. About 1 partition in 100 requires a level that is further below the mean. */
     private static final double STOP_LEVEL_ALLOWANCE = 0.65;
 
     /** A scan that expects a larger share of the matches as candidates starts at level 0. */
     private static final double MAX_PREDICTED_SHARE = 0.2;
 
+    /** Partitions whose match counts differ by at most this share have the same prediction. */
+    private static final double MATCH_COUNT_TOLERANCE = 0.2;
+
     private final VectorSpace space;
+    private double predictedMatchCount;
+    private double candidateCount;
     private int stopLevelSum;
     private int stopLevelCount;
 
@@ -26,14 +34,22 @@ final class ScanPredictor {
         this.space = space;
     }
 
-    /** Returns a number of the {@code matchCount} live matches that covers the required levels for about 97% of the queries. */
-    static double predictCandidateCount(SearchRule rule, double matchCount) {
+    /** Returns a number of the {@code matchCount} live matches that covers the required levels for about 99% of the queries. */
+    double predictCandidateCount(SearchRule rule, double matchCount) {
+        if (candidateCount == 0 || Math.abs(matchCount - predictedMatchCount) > MATCH_COUNT_TOLERANCE * matchCount) {
+            predictedMatchCount = matchCount;
+            candidateCount = computeCandidateCount(rule, matchCount);
+        }
+        return candidateCount;
+    }
+
+    private static double computeCandidateCount(SearchRule rule, double matchCount) {
         double windowQuantile =
                 NormalDistribution.computeQuantile(SearchRule.WINDOW_RANK / (matchCount * rule.getPartitionCount()));
         double levelQuantile = (windowQuantile - rule.getWindowLevelMargin() * Math.sqrt(QueryCode.ORTHOGONAL_VARIANCE))
                 / Math.sqrt(1 + QueryCode.ORTHOGONAL_VARIANCE);
         // The required count varies with the score at the partition's rank, and more so at a lower rank.
-        double allowance = (rule.usesLists() ? LISTED_CANDIDATE_FACTOR : 1)
+        double allowance = (rule.usesLists() ? LISTED_CANDIDATE_FACTOR : FLAT_CANDIDATE_FACTOR)
                 * (0.8 + 4 / Math.sqrt(rule.getPartitionRank(SearchRule.WINDOW_RANK)));
         return Math.max(
                 1.2 * rule.getMinScoredCount(),

@@ -1,6 +1,7 @@
 package io.tidemark.index.vector.search;
 
-import com.google.common.collect.Lists;
+import static io.tidemark.index.vector.kernel.QueryLaneKernels.VECTOR_LANE_COUNT;
+
 import io.tidemark.index.work.TaskRunner;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +16,8 @@ final class ScanScheduler {
 
     /** Blocks times queries. A smaller task would not repay waking a thread. */
     private static final long MIN_TASK_BLOCK_COUNT = 1 << 14;
+
+    private record RatedScan(CodeScan scan, double costShare) {}
 
     private ScanScheduler() {}
 
@@ -62,33 +65,43 @@ final class ScanScheduler {
         tasks.add(new ScanTask(new SlotRange(range.table(), startSlot, range.endSlot()), scans));
     }
 
-    /** A query keeps its group for all sources and partitions. The scans that can skip the most blocks are left for the last group or none. */
+    /** Forms groups of the most expensive scans while that saves time. A query keeps its group for all sources and partitions. */
     private static void assignGroups(List<CodeScan> scans) {
-        List<CodeScan> unassigned = new ArrayList<>();
-        for (CodeScan scan : scans) {
-            if (scan.query.group == null) {
-                unassigned.add(scan);
-            }
-        }
-        if (!isWorthGrouping(Math.min(unassigned.size(), QueryGroup.MAX_SIZE))) {
+        if (scans.size() <= QueryGroup.estimateScanCost(VECTOR_LANE_COUNT)) {
             return;
         }
-        unassigned.sort(Comparator.comparingInt(CodeScan::getBlockCount)
-                .thenComparingDouble(scan -> scan.liveMatchesPerSlot)
-                .reversed());
-        for (List<CodeScan> members : Lists.partition(unassigned, QueryGroup.MAX_SIZE)) {
-            if (isWorthGrouping(members.size())) {
-                QueryGroup group =
-                        new QueryGroup(members.stream().map(scan -> scan.code).toList());
-                for (int lane = 0; lane < members.size(); lane++) {
-                    members.get(lane).query.group = group;
-                    members.get(lane).query.lane = lane;
-                }
+        List<RatedScan> remaining = new ArrayList<>();
+        for (CodeScan scan : scans) {
+            if (scan.query.group == null) {
+                remaining.add(new RatedScan(scan, scan.estimateCostShare()));
             }
+        }
+        remaining.sort(Comparator.comparingDouble(RatedScan::costShare).reversed());
+        while (true) {
+            int laneCount =
+                    estimateSaving(remaining, QueryGroup.MAX_SIZE) > estimateSaving(remaining, VECTOR_LANE_COUNT)
+                            ? QueryGroup.MAX_SIZE
+                            : VECTOR_LANE_COUNT;
+            if (estimateSaving(remaining, laneCount) <= 0) {
+                return;
+            }
+            List<RatedScan> members = remaining.subList(0, Math.min(laneCount, remaining.size()));
+            QueryGroup group = new QueryGroup(
+                    members.stream().map(member -> member.scan().code).toList());
+            for (int lane = 0; lane < members.size(); lane++) {
+                QuerySearch query = members.get(lane).scan().query;
+                query.group = group;
+                query.lane = lane;
+            }
+            members.clear();
         }
     }
 
-    private static boolean isWorthGrouping(int queryCount) {
-        return queryCount > QueryGroup.estimateScanCost(queryCount);
+    private static double estimateSaving(List<RatedScan> scans, int laneCount) {
+        double separateCost = 0;
+        for (int i = 0; i < Math.min(laneCount, scans.size()); i++) {
+            separateCost += scans.get(i).costShare();
+        }
+        return separateCost - QueryGroup.estimateScanCost(laneCount);
     }
 }

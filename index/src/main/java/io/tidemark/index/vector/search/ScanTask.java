@@ -65,6 +65,7 @@ record ScanTask(SlotRange range, List<CodeScan> scans) {
                     window,
                     cursor.pendingBlocks & blocks,
                     cursor.slotMasks,
+                    cursor.isSparse(),
                     cursor.code,
                     cursor.getMinimumSum(),
                     cursor.candidates);

@@ -45,6 +45,17 @@ sealed interface SlotMask {
             return selection;
         }
 
+        /** Estimates the share of blocks that have a match, from a sample. */
+        double estimateBlockShare() {
+            long[] words = bits.getBits();
+            int sampleCount = Math.min(words.length, 32);
+            int matchingCount = 0;
+            for (int i = 0; i < sampleCount; i++) {
+                matchingCount += words[(int) ((long) words.length * i / sampleCount)] == 0 ? 0 : 1;
+            }
+            return (matchingCount + 1.0) / (sampleCount + 1);
+        }
+
         private long getSourceWord(int index) {
             long[] words = bits.getBits();
             return index >= 0 && index < words.length ? words[index] : 0;

@@ -171,6 +171,15 @@ public class VectorKernelsTest extends KernelTestBase {
 
             assertThat(sums.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(expected);
             assertSelection(expected, minimum, masks, keptMasks, keptBlocks);
+
+            sums.fill((byte) 0);
+            Arrays.fill(keptMasks, -1L);
+            keptBlocks = CodeScanKernels.scanSlots(
+                    address, BLOCK_BYTES, BLOCKS, tables, minimum, masks, keptMasks, sums.address());
+
+            assertSelection(expected, minimum, masks, keptMasks, keptBlocks);
+            IntStream.range(0, ROW_COUNT).filter(row -> !hasBit(masks, row)).forEach(row -> expected[row] = 0);
+            assertThat(sums.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(expected);
         }
     }
 
@@ -182,9 +191,12 @@ public class VectorKernelsTest extends KernelTestBase {
             byte[] codes = drawBytes(BLOCK_BYTES, 0, ENTRY_COUNT - 1);
             byte[] tables = drawBytes(SUBSPACE_COUNT * ENTRY_COUNT * laneCount, Byte.MIN_VALUE, Byte.MAX_VALUE);
             byte[] minimums = drawBytes(Long.SIZE, Byte.MIN_VALUE, Byte.MAX_VALUE);
+            for (int index = laneCount; index < minimums.length; index++) {
+                minimums[index] = minimums[index - laneCount];
+            }
             long[] masks = new long[Long.SIZE * QueryLaneKernels.MASK_STRIDE];
             byte[] expectedSums = new byte[Long.SIZE * Long.SIZE];
-            long[] expectedLanes = new long[Long.SIZE];
+            long[] expectedWords = new long[Long.SIZE];
             for (int lane = 0; lane < laneCount; lane++) {
                 long mask = random.nextLong();
                 masks[lane * QueryLaneKernels.MASK_STRIDE + block] = mask;
@@ -193,24 +205,25 @@ public class VectorKernelsTest extends KernelTestBase {
                     for (int offset = 0; offset < BLOCK_BYTES; offset += ENTRY_COUNT) {
                         sum += tables[(offset + codes[offset + slot]) * laneCount + lane];
                     }
-                    expectedSums[slot * laneCount + lane] = (byte) sum;
-                    expectedLanes[slot] |= (byte) sum >= minimums[lane] ? ((mask >>> slot) & 1) << lane : 0;
+                    int bit = slot / laneCount * laneCount + lane;
+                    expectedSums[slot % laneCount * Long.SIZE + bit] = (byte) sum;
+                    expectedWords[slot % laneCount] |= (byte) sum >= minimums[lane] ? ((mask >>> slot) & 1) << bit : 0;
                 }
             }
             MemorySegment sums = copyToNative(MemorySegment.ofArray(new byte[expectedSums.length]));
-            long[] keptLanes = new long[Long.SIZE];
+            long[] words = new long[Long.SIZE];
 
             if (laneCount == QueryLaneKernels.VECTOR_LANE_COUNT) {
                 QueryLaneKernels.sumVectors(copyToAddress(codes), copyToAddress(tables), sums.address());
             } else {
                 QueryLaneKernels.sumVectorPairs(copyToAddress(codes), copyToAddress(tables), sums.address());
             }
-            QueryLaneKernels.transposeMasks(masks, block, block + 1);
-            long slots = QueryLaneKernels.selectLanes(sums.address(), laneCount, minimums, masks, block, keptLanes);
+            QueryLaneKernels.transposeMasks(masks, laneCount, block, block + 1);
+            long keptWords = QueryLaneKernels.selectSums(sums.address(), minimums, masks, block, words, laneCount);
 
             assertThat(sums.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(expectedSums);
-            assertThat(keptLanes).isEqualTo(expectedLanes);
-            assertThat(slots).isEqualTo(createBitmap(Long.SIZE, slot -> expectedLanes[slot] != 0)[0]);
+            assertThat(words).isEqualTo(expectedWords);
+            assertThat(keptWords).isEqualTo(createBitmap(Long.SIZE, index -> expectedWords[index] != 0)[0]);
         }
     }
 

@@ -43,6 +43,7 @@ class LevelScannerTest {
                     window,
                     window.getBlocks(),
                     window.slotMasks,
+                    /* isSparse= */ minimumLevel % 2 == 1,
                     query,
                     (byte) (minimumLevel + Byte.MIN_VALUE),
                     candidates);

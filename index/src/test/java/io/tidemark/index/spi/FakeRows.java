@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Rows with arbitrary timestamps, including rows that end before they are committed. Thread-safe. */
 public final class FakeRows implements Rows {
@@ -56,6 +57,17 @@ public final class FakeRows implements Rows {
                         _ -> new RowRange(
                                 countVersions(version -> version.collectionId() < collectionId),
                                 countVersions(version -> version.collectionId() <= collectionId)));
+    }
+
+    @Override
+    public int @Nullable [] findCollectionRows(long collectionId, int endRow) {
+        if (!isHead) {
+            return null;
+        }
+        int[] rows = IntStream.range(0, endRow)
+                .filter(row -> getCollectionId(row) == collectionId)
+                .toArray();
+        return rows.length == endRow ? null : rows;
     }
 
     @Override

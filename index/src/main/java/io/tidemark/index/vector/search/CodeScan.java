@@ -60,11 +60,13 @@ final class CodeScan {
             mask = positions == null ? null : new SlotMask.Positions(positions);
         } else {
             laneFilter = null;
-            mask = candidateShare * ROW_ORDER_SLOTS_PER_TEST > 1 ? SlotMask.createInRowOrder(source) : null;
+            mask = view.collectionRows() != null || candidateShare * ROW_ORDER_SLOTS_PER_TEST > 1
+                    ? SlotMask.createInRowOrder(source)
+                    : null;
         }
         liveMatchesPerSlot = source.estimateLiveCount() / view.getSlotCount();
         liveMatchesPerCandidate =
-                mask == null ? liveMatchesPerSlot : (double) view.visibleRowCount() / view.getSlotCount();
+                mask == null ? liveMatchesPerSlot : (double) view.visibleRowCount() / view.getRowCount();
         double expectedCount = 2 * candidateShare * source.estimateLiveCount() / liveMatchesPerCandidate;
         candidates = new CandidateList((int) Math.min(LevelCollector.MAX_CANDIDATE_COUNT, expectedCount));
     }

@@ -13,6 +13,9 @@ final class ExactScorer {
     /** Products of float32 values are exact in float64, so each sum of n errs by at most n * 2^-53 of the norms' product. */
     private static final double MAX_SCORE_ERROR = 1e-12;
 
+    /** The dot product of two embeddings has at most 21 bits, so its square fits a long with this many more. */
+    private static final int FRACTION_BITS = 16;
+
     private final double[] components;
     private final double squaredNorm;
     /** An embedding's even components, then its odd ones; null for a client vector. */
@@ -31,18 +34,29 @@ final class ExactScorer {
         return squaredNorm;
     }
 
-    /** Sets the scores of the buffer's rows. That of a zero vector is NaN. */
-    void computeScores(VectorTable table, RowBuffer buffer) {
+    /** Sets the scores of the buffer's rows, and removes zero vectors and the rows below {@code minimumScore}. */
+    void computeScores(VectorTable table, float minimumScore, RowBuffer buffer) {
+        if (buffer.count == 0) {
+            return;
+        }
         long address = NativeMemory.getAddress(table.getRecords());
         long recordBytes = table.getSpace().getRecordBytes();
         table.getOrder().findRecords(buffer.rows, buffer.count, buffer.indexes);
         try (var _ = ProtectedRead.beginRead()) {
-            table.loadRecords(buffer.indexes, buffer.count);
-            buffer.prefetchChecksum =
-                    prefetchRecords(address, recordBytes, table.getSlotCount(), buffer.indexes, buffer.count);
+            if (areConsecutive(buffer.indexes, buffer.count)) {
+                // The hardware prefetches these records while the kernel runs.
+                table.loadRecordRange(buffer.indexes[0], buffer.count);
+            } else {
+                table.loadRecords(buffer.indexes, buffer.count);
+                buffer.prefetchChecksum =
+                        prefetchRecords(address, recordBytes, table.getSlotCount(), buffer.indexes, buffer.count);
+            }
             if (embedding != null) {
                 DotProductKernels.computeEmbeddingProducts(
                         address, buffer.indexes, buffer.count, embedding, buffer.dots, buffer.squaredNorms);
+                if (minimumScore > 0) {
+                    removeLowProducts(minimumScore, buffer);
+                }
                 divideByNorms(buffer.dots, buffer.squaredNorms, buffer.count, buffer.scores);
             } else {
                 for (int i = 0; i < buffer.count; i++) {
@@ -50,6 +64,36 @@ final class ExactScorer {
                 }
             }
         }
+        buffer.retainScores(minimumScore);
+    }
+
+    private static boolean areConsecutive(int[] indexes, int count) {
+        for (int i = 1; i < count; i++) {
+            if (indexes[i] != indexes[0] + i) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Removes nearly all rows below the positive {@code minimumScore}, without a square root, a division or a branch. */
+    private void removeLowProducts(float minimumScore, RowBuffer buffer) {
+        // A lower cosine cannot round to minimumScore.
+        double cosine = Math.nextDown(minimumScore);
+        long factor = (long) (cosine * cosine * squaredNorm * (1 << FRACTION_BITS));
+        int keptCount = 0;
+        for (int i = 0; i < buffer.count; i++) {
+            long dot = buffer.dots[i] & ~(buffer.dots[i] >> 31);
+            buffer.indexes[keptCount] = i;
+            keptCount += (int) ((factor * buffer.squaredNorms[i] - ((dot * dot) << FRACTION_BITS)) >>> 63);
+        }
+        for (int i = 0; i < keptCount; i++) {
+            int index = buffer.indexes[i];
+            buffer.moveRow(index, i);
+            buffer.dots[i] = buffer.dots[index];
+            buffer.squaredNorms[i] = buffer.squaredNorms[index];
+        }
+        buffer.count = keptCount;
     }
 
     /** Checks the indexes. Java has no prefetch instruction, but a short loop of independent loads overlaps the cache misses. */

@@ -55,7 +55,8 @@ final class PartitionView {
                 scope.snapshotTs(),
                 table.getOrder().countRowsBelow(range.startRow()),
                 table.getOrder().countRowsBelow(range.endRow()),
-                visibleRowCount);
+                visibleRowCount,
+                source.rows().findCollectionRows(scope.collectionId(), range.endRow()));
     }
 
     boolean hasSources(List<? extends Source<? extends TableFinder>> otherSources) {

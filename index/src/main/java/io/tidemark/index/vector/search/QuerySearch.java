@@ -77,8 +77,7 @@ final class QuerySearch {
 
     /** Scores the buffer's rows and keeps the visible ones that reach {@code minimumScore}. Far more are visible than reach it. */
     void scoreRows(SourceView source, float minimumScore, RowBuffer buffer) {
-        scorer.computeScores(source.table(), buffer);
-        buffer.retainScores(minimumScore);
+        scorer.computeScores(source.table(), minimumScore, buffer);
         source.retainVisibleRows(buffer);
     }
 }

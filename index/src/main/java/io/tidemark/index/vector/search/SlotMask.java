@@ -1,8 +1,6 @@
 package io.tidemark.index.vector.search;
 
 import io.tidemark.index.filter.PositionSet;
-import io.tidemark.index.filter.RowMatches;
-import io.tidemark.index.vector.store.SlotOrder;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -13,13 +11,24 @@ sealed interface SlotMask {
 
     int countMatches();
 
-    /** Returns a bit for each record, or null without a filter and for a table that skips rows. The time follows the source's size. */
+    /** Returns a bit for each record, or null if all match or the table skips rows. The time follows the source's size. */
     static @Nullable ShiftedBits createInRowOrder(SourceMatches source) {
-        RowMatches filter = source.filter();
-        SlotOrder order = source.view().table().getOrder();
-        return filter == null || !order.hasConsecutiveRows()
-                ? null
-                : new ShiftedBits(filter.getBits(), source.view().startSlot());
+        SourceView view = source.view();
+        if (!view.table().getOrder().hasConsecutiveRows()) {
+            return null;
+        }
+        if (source.filter() != null) {
+            return new ShiftedBits(source.filter().getBits(), view.startSlot());
+        }
+        if (view.collectionRows() == null) {
+            return null;
+        }
+        // The slots of a head's embeddings are its rows.
+        FixedBitSet bits = new FixedBitSet(view.endSlot());
+        for (int row : view.collectionRows()) {
+            bits.set(row);
+        }
+        return new ShiftedBits(bits, 0);
     }
 
     record ShiftedBits(FixedBitSet bits, int firstSlot) implements SlotMask {

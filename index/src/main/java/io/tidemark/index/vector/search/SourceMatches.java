@@ -9,7 +9,7 @@ record SourceMatches(SourceView view, @Nullable RowMatches filter) {
     double estimateLiveCount() {
         return filter == null
                 ? view.visibleRowCount()
-                : view.visibleRowCount() * Math.min(1, (double) filter.estimateRowCount() / view.getSlotCount());
+                : view.visibleRowCount() * Math.min(1, (double) filter.estimateRowCount() / view.getRowCount());
     }
 
     /** Returns a lower bound of the number of visible matches. */
@@ -26,21 +26,16 @@ record SourceMatches(SourceView view, @Nullable RowMatches filter) {
         }
     }
 
+    /** The buffer's rows must be in the collection. */
     void retainMatches(RowBuffer buffer) {
-        int keptCount = 0;
-        if (filter != null) {
-            for (int start = 0; start < buffer.count; start += Long.SIZE) {
-                long matches = filter.testRows(buffer.rows, start, Math.min(Long.SIZE, buffer.count - start));
-                keptCount = buffer.moveRows(start, matches, keptCount);
-            }
-            buffer.count = keptCount;
-        } else if (view.isHead()) {
-            for (int i = 0; i < buffer.count; i++) {
-                if (view.rows().getCollectionId(buffer.rows[i]) == view.collectionId()) {
-                    buffer.moveRow(i, keptCount++);
-                }
-            }
-            buffer.count = keptCount;
+        if (filter == null) {
+            return;
         }
+        int keptCount = 0;
+        for (int start = 0; start < buffer.count; start += Long.SIZE) {
+            long matches = filter.testRows(buffer.rows, start, Math.min(Long.SIZE, buffer.count - start));
+            keptCount = buffer.moveRows(start, matches, keptCount);
+        }
+        buffer.count = keptCount;
     }
 }

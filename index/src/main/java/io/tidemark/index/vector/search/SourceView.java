@@ -6,12 +6,15 @@ import io.tidemark.index.spi.Rows;
 import io.tidemark.index.vector.store.VectorTable;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One collection in one source at one snapshot.
  *
  * @param startSlot with {@code endSlot}, a range of the table that holds the collection's rows, and in a head also those of others
+ * @param collectionRows the ascending rows of the collection, visible or not; null if the range has no others
  */
+@SuppressWarnings("ArrayRecordComponent")
 record SourceView(
         Rows rows,
         VectorTable table,
@@ -20,7 +23,13 @@ record SourceView(
         long snapshotTs,
         int startSlot,
         int endSlot,
-        int visibleRowCount) {
+        int visibleRowCount,
+        int @Nullable [] collectionRows) {
+    /** Counts the collection's rows, visible or not. */
+    int getRowCount() {
+        return collectionRows == null ? getSlotCount() : collectionRows.length;
+    }
+
     int getSlotCount() {
         return endSlot - startSlot;
     }
@@ -34,7 +43,7 @@ record SourceView(
         int startRow = rows.getRange(collectionId).startRow();
         int endRow = rows.getRange(collectionId).endRow();
         IntStream versions = isHead
-                ? IntStream.range(startRow, endRow)
+                ? (collectionRows == null ? IntStream.range(startRow, endRow) : IntStream.of(collectionRows))
                         .filter(row -> rows.getCollectionId(row) == collectionId && ids.contains(rows.getId(row)))
                 : ids.stream()
                         .flatMapToInt(id -> IntStream.iterate(

@@ -4,6 +4,7 @@ import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.vector.code.ListScores;
 import io.tidemark.index.vector.code.VectorSpace;
 import java.lang.foreign.MemorySegment;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The vectors of some rows of one source, all in one space. It keeps its memory reachable. Compared by identity. */
@@ -90,6 +91,13 @@ public final class VectorTable {
         for (int i = 0; i < count; i++) {
             memoryReader.loadRange(records, indexes[i] * recordBytes, recordBytes);
         }
+    }
+
+    /** As {@link #loadRecords}, for consecutive records. It also checks their indexes. */
+    public void loadRecordRange(int firstIndex, int count) {
+        long recordBytes = space.getRecordBytes();
+        Objects.checkFromIndexSize(firstIndex, count, getSlotCount());
+        memoryReader.loadRange(records, firstIndex * recordBytes, count * recordBytes);
     }
 
     /** As {@link #loadRecords}, for codes. Bit 0 of {@code blocks} stands for {@code firstBlock}. */

@@ -4,29 +4,20 @@ import com.google.common.base.Stopwatch;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.Limits;
-import io.tidemark.cli.importer.AttributeColumn;
 import io.tidemark.cli.importer.BatchWriter;
 import io.tidemark.cli.importer.CollectionImport;
-import io.tidemark.cli.importer.ColumnMapping;
 import io.tidemark.cli.importer.DocumentReader;
-import io.tidemark.cli.importer.FeedColumns;
 import io.tidemark.cli.importer.FencedWriter;
 import io.tidemark.cli.importer.ImportCounts;
 import io.tidemark.cli.importer.ImportException;
 import io.tidemark.cli.importer.ImportInput;
-import io.tidemark.cli.importer.Quoting;
+import io.tidemark.cli.importer.InputOptions;
 import io.tidemark.cli.importer.StoredCollection;
-import io.tidemark.cli.importer.TextFieldColumn;
-import io.tidemark.client.Analyzer;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.ClientOptions;
-import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.client.VersionUnit;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,88 +51,8 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(names = "--collection", paramLabel = "NAME", required = true, description = "Created if it is missing.")
     private String collection = "";
 
-    @Option(names = "--partitions", paramLabel = "COUNT", description = "Partitions of a new collection. Default: all.")
-    private @Nullable Integer partitionCount;
-
-    @Option(
-            names = "--analyzer",
-            paramLabel = "NAME",
-            description = "Of a new collection: multilingual (default), multilingual_english, standard or english.")
-    private @Nullable Analyzer analyzer;
-
-    @Option(
-            names = "--vector-dimensions",
-            paramLabel = "COUNT",
-            description = "Of a new collection. Default: the length of the first row's vector.")
-    private @Nullable Integer dimensionCount;
-
-    @Option(
-            names = "--version-unit",
-            paramLabel = "UNIT",
-            description = "Of dates as versions in a new collection: microseconds (default) or milliseconds.")
-    private @Nullable VersionUnit versionUnit;
-
-    @Option(names = "--id-column", paramLabel = "NAME", description = "The column or field of the id. Default: id.")
-    private String idColumn = ColumnMapping.DEFAULT.idColumn();
-
-    @Option(
-            names = "--text-column",
-            paramLabel = "NAME",
-            description = "A column or field of the text; repeat to join several. Default: text.")
-    private List<String> textColumns = new ArrayList<>();
-
-    @Option(
-            names = "--text-field",
-            paramLabel = "NAME[:WEIGHT]",
-            description = "A column that stays a separate text field; repeatable. Replaces --text-column.")
-    private List<String> textFields = new ArrayList<>();
-
-    @Option(
-            names = "--version-column",
-            paramLabel = "NAME",
-            description = "An integer or a date; the highest version of an id wins.")
-    private @Nullable String versionColumn;
-
-    @Option(names = "--vector-column", paramLabel = "NAME", description = "A list of numbers.")
-    private @Nullable String vectorColumn;
-
-    @Option(names = "--deleted-column", paramLabel = "NAME", description = "A boolean; a row with true deletes its id.")
-    private @Nullable String deletedColumn;
-
-    @Option(
-            names = "--attribute",
-            paramLabel = "NAME:TYPE",
-            description =
-                    "Converts a column to string, integer, decimal, integers (a list), boolean, list, split (at commas only) or timestamp. Other CSV columns become strings.")
-    private List<String> attributes = new ArrayList<>();
-
-    @Option(names = "--ignore-column", paramLabel = "NAME", description = "A column or field to leave out; repeatable.")
-    private List<String> ignoredColumns = new ArrayList<>();
-
-    @Option(
-            names = "--optional-column",
-            paramLabel = "NAME",
-            description =
-                    "An ignored column, or a JSON field that another option names, which may be in no row; repeatable.")
-    private List<String> optionalColumns = new ArrayList<>();
-
-    @Option(
-            names = "--literal-rows",
-            description = "Imports CSV records that look like a header, a rule of dashes or totals.")
-    private boolean hasLiteralRows;
-
-    @Option(
-            names = "--encoding",
-            paramLabel = "CHARSET",
-            description = "For files without a byte order mark. Default: UTF-8.")
-    private Charset charset = StandardCharsets.UTF_8;
-
-    @Option(
-            names = "--quoting",
-            paramLabel = "RULE",
-            description =
-                    "Of CSV cells: rfc4180; none, if quotes are text; backslash, for escapes such as \\t; or checked (default), which refuses an ambiguous cell.")
-    private Quoting quoting = Quoting.CHECKED;
+    @Mixin
+    private InputOptions inputOptions = new InputOptions();
 
     @Option(
             names = "--batch-size",
@@ -176,32 +87,10 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     private int importInputs(List<ImportInput> inputs) throws IOException {
-        if (!textFields.isEmpty() && !textColumns.isEmpty()) {
-            throw new ParameterException(
-                    spec.commandLine(),
-                    "--text-column joins columns into one text, so it cannot be combined with --text-field");
-        }
-        List<TextFieldColumn> fieldColumns =
-                textFields.stream().map(TextFieldColumn::parseOption).toList();
-        List<String> textNames = fieldColumns.isEmpty()
-                ? textColumns
-                : fieldColumns.stream().map(TextFieldColumn::name).toList();
-        ColumnMapping mapping = new ColumnMapping(
-                idColumn,
-                textNames.isEmpty() ? ColumnMapping.DEFAULT.textColumns() : textNames,
-                !fieldColumns.isEmpty(),
-                attributes.stream().map(AttributeColumn::parseOption).toList(),
-                ignoredColumns,
-                new FeedColumns(versionColumn, vectorColumn, deletedColumn));
-        DocumentReader reader = new DocumentReader(mapping, charset, quoting, hasLiteralRows);
+        DocumentReader reader = inputOptions.createReader(inputs);
         PrintWriter errors = spec.commandLine().getErr();
-        reader.checkColumns(inputs, optionalColumns);
-        CollectionImport.Options options = new CollectionImport.Options(
-                collection,
-                new CollectionSettings(partitionCount, analyzer, dimensionCount, versionUnit, null),
-                fieldColumns,
-                vectorColumn != null,
-                checkpointFile);
+
+        CollectionImport.Options options = inputOptions.createImportOptions(collection, checkpointFile);
         try (TidemarkClient client = brokers.createInteractiveClient();
                 TidemarkClient versionClient =
                         brokers.createClient(ClientOptions.DEFAULT.withMaxAttemptCount(VERSION_READ_ATTEMPT_COUNT));

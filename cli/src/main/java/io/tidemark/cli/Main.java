@@ -29,6 +29,7 @@ public final class Main {
             NodeCommand.class,
             CredentialsCommand.class,
             ImportCommand.class,
+            BulkLoadCommand.class,
             ExportCommand.class,
             BackupCommand.class,
             RecoverCommand.class,

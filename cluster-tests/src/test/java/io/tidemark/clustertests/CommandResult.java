@@ -12,11 +12,12 @@ import java.util.List;
 /** The outcome of a client command that ran in the test's JVM. */
 record CommandResult(int exitStatus, String output, String errors) {
     static CommandResult runCommand(URI broker, String name, String... arguments) {
-        List<String> command = new ArrayList<>(List.of(name, "--url=" + broker));
+        List<String> command = new ArrayList<>(List.of(name.split(" ")));
+        command.add("--url=" + broker);
         command.addAll(List.of(arguments));
         StringWriter output = new StringWriter();
         StringWriter errors = new StringWriter();
-        int exitStatus = ToolsMain.createCommandLine(name)
+        int exitStatus = ToolsMain.createCommandLine(command.getFirst())
                 .setOut(new PrintWriter(output, true))
                 .setErr(new PrintWriter(errors, true))
                 .execute(command.toArray(String[]::new));

@@ -65,6 +65,12 @@ public final class VerifiedStore {
 
     /** Uploads files of {@code directory}, and verifies what the store received, which covers the local disk and the network. */
     public void uploadObjects(List<SegmentObject> objects, Path directory) throws IOException {
+        uploadObjects(store, objects, directory);
+    }
+
+    /** As the instance method, for a process that is not a node. */
+    public static void uploadObjects(ObjectStore store, List<SegmentObject> objects, Path directory)
+            throws IOException {
         Map<String, SegmentFile> filesByKey =
                 objects.stream().collect(Collectors.toMap(SegmentObject::getKey, SegmentObject::file));
         store.putVerifiedObjects(Maps.toMap(filesByKey.keySet(), directory::resolve), (key, content) -> {

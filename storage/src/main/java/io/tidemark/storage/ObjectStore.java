@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import com.google.common.io.ByteStreams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -112,6 +113,16 @@ public interface ObjectStore extends AutoCloseable {
      * NoSuchFileException} only if the object is known to be absent.
      */
     InputStream openObject(String key) throws IOException;
+
+    /** Returns {@code sizeBytes} bytes, which must be positive, from {@code offset} on; fails as {@link #openObject} does. */
+    default byte[] readRange(String key, long offset, int sizeBytes) throws IOException {
+        try (InputStream content = openObject(key)) {
+            content.skipNBytes(offset);
+            byte[] bytes = new byte[sizeBytes];
+            ByteStreams.readFully(content, bytes);
+            return bytes;
+        }
+    }
 
     /** Returns the content of a small object; fails as {@link #openObject} does. */
     default byte[] readObject(String key) throws IOException {

@@ -46,6 +46,11 @@ final class S3Download extends InputStream {
         return download;
     }
 
+    /** The stream knows no ETag, so it does not continue after a failure. */
+    static S3Download openRange(Requester requester, long offset, long endOffset) {
+        return new S3Download(requester, null, offset, endOffset);
+    }
+
     /** Returns 0 if the server sent no {@code Content-Length}. */
     long getRemainingBytes() {
         return endOffset == UNKNOWN_SIZE ? 0 : endOffset - offset;
@@ -99,7 +104,7 @@ final class S3Download extends InputStream {
         ResponseInputStream<GetObjectResponse> rest = requester.requestObject("bytes=" + range, eTag);
         GetObjectResponse headers = rest.response();
         // HTTP permits a server to ignore Range.
-        if (!Objects.equals(eTag, headers.eTag())
+        if ((eTag != null && !eTag.equals(headers.eTag()))
                 || !String.valueOf(headers.contentRange()).startsWith("bytes " + range + "/")) {
             rest.abort();
             throw new IOException("The request for bytes %s of ETag %s returned Content-Range %s of ETag %s"

@@ -5,6 +5,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
+import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -279,15 +280,28 @@ final class S3ObjectStore implements ObjectStore {
         return startDownload(key);
     }
 
+    @Override
+    public byte[] readRange(String key, long offset, int sizeBytes) throws IOException {
+        try (InputStream content = S3Download.openRange(createRequester(key), offset, offset + sizeBytes)) {
+            byte[] bytes = new byte[sizeBytes];
+            ByteStreams.readFully(content, bytes);
+            return bytes;
+        }
+    }
+
     private S3Download startDownload(String key) throws IOException {
-        return S3Download.openObject((range, eTag) -> runRequests("download " + key, () -> {
+        return S3Download.openObject(createRequester(key));
+    }
+
+    private S3Download.Requester createRequester(String key) {
+        return (range, eTag) -> runRequests("download " + key, () -> {
             try {
                 return client.getObject(request ->
                         request.bucket(bucket).key(keyPrefix + key).range(range).ifMatch(eTag));
             } catch (NoSuchKeyException absent) {
                 throw new NoSuchFileException(getLocation() + key);
             }
-        }));
+        });
     }
 
     @Override

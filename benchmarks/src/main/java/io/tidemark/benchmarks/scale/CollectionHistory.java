@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Every version of a whole-corpus collection, generated again from the seed and from the commit records of all its replays. */
@@ -18,9 +19,9 @@ final class CollectionHistory {
     private static final int TICKETS_PER_PART = 4096;
 
     /** @param upsert null for a delete */
-    private record Change(int ticket, long commitTs, Tenant.@Nullable WritePlan upsert) {}
+    private record Change(long ticket, long commitTs, Tenant.@Nullable WritePlan upsert) {}
 
-    private final int documentCount;
+    private final long documentCount;
     private final Tenant tenant;
     private final Map<Integer, List<Change>> changesByPart = new ConcurrentHashMap<>();
 
@@ -35,7 +36,7 @@ final class CollectionHistory {
                 new CollectionHistory(records.getFirst().replay().corpus());
         records.parallelStream().forEach(history::addChanges);
         return IntStream.concat(
-                        IntStream.range(0, Math.ceilDiv(history.documentCount, TICKETS_PER_PART)),
+                        IntStream.range(0, Math.toIntExact(Math.ceilDiv(history.documentCount, TICKETS_PER_PART))),
                         history.changesByPart.keySet().stream().mapToInt(Integer::intValue))
                 .distinct()
                 .<StreamedReference.Part>mapToObj(part -> visitor -> history.visitPart(part, visitor))
@@ -77,20 +78,21 @@ final class CollectionHistory {
         if (change.ticket() != Tenant.NO_TICKET) {
             changesByPart
                     .computeIfAbsent(
-                            change.ticket() / TICKETS_PER_PART, _ -> Collections.synchronizedList(new ArrayList<>()))
+                            Math.toIntExact(change.ticket() / TICKETS_PER_PART),
+                            _ -> Collections.synchronizedList(new ArrayList<>()))
                     .add(change);
         }
     }
 
     private void visitPart(int part, StreamedReference.VersionVisitor visitor) {
         List<Change> changes = new ArrayList<>(changesByPart.getOrDefault(part, List.of()));
-        IntStream.range(part * TICKETS_PER_PART, documentCount)
+        LongStream.range((long) part * TICKETS_PER_PART, documentCount)
                 .limit(TICKETS_PER_PART)
                 .forEach(ticket -> changes.add(new Change(
                         ticket,
                         StreamedReference.LOADED_TS,
                         new Tenant.WritePlan(ticket, 0, Tenant.NO_TICKET, 0, /* readYourWrite= */ false))));
-        changes.sort(Comparator.comparingInt(Change::ticket).thenComparingLong(Change::commitTs));
+        changes.sort(Comparator.comparingLong(Change::ticket).thenComparingLong(Change::commitTs));
         for (int i = 0; i < changes.size(); i++) {
             Change change = changes.get(i);
             boolean isReplaced = i + 1 < changes.size() && changes.get(i + 1).ticket() == change.ticket();

@@ -1,19 +1,28 @@
 package io.tidemark.benchmarks.scale;
 
+import io.tidemark.api.proto.LoadStatus;
 import io.tidemark.benchmarks.replay.BoundedExecutor;
 import io.tidemark.benchmarks.replay.Loader;
 import io.tidemark.benchmarks.replay.ReplayListener;
 import io.tidemark.benchmarks.replay.Replayer;
 import io.tidemark.benchmarks.replay.TidemarkEngine;
+import io.tidemark.benchmarks.workload.Shard;
 import io.tidemark.benchmarks.workload.StreamedWorkload.LoadBatch;
+import io.tidemark.benchmarks.workload.Workload;
+import io.tidemark.cli.bulk.BulkLoader;
+import io.tidemark.cli.bulk.LoadRequest;
+import io.tidemark.cli.bulk.LoaderOptions;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,7 +35,7 @@ import picocli.CommandLine.Spec;
         mixinStandardHelpOptions = true,
         showDefaultValues = true)
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
-final class LoadCommand implements Runnable {
+final class LoadCommand implements Callable<Integer> {
     private static final int BATCH_DOCUMENT_COUNT = 1000;
     private static final int PROGRESS_LINE_COUNT = 20;
 
@@ -45,8 +54,63 @@ final class LoadCommand implements Runnable {
     @Option(names = "--max-rate", paramLabel = "N", description = "Documents a second from all clients together.")
     private double maxRate = Double.POSITIVE_INFINITY;
 
+    @Option(
+            names = "--bulk",
+            description = "Creates the collection with a bulk load, of which each client is a worker. Omit `create`.")
+    private boolean isBulk;
+
+    @Option(
+            names = "--partitions",
+            paramLabel = "N",
+            description = "Of the collection that --bulk creates. Default: all.")
+    private @Nullable Integer partitionCount;
+
+    @Option(
+            names = "--load-id",
+            paramLabel = "TEXT",
+            description = "With --bulk: change it to replace a loaded collection.")
+    private String loadId = "scale";
+
+    @Mixin
+    private LoaderOptions loaderOptions;
+
     @Override
-    public void run() {
+    public Integer call() throws IOException, InterruptedException {
+        if (isBulk) {
+            runBulkLoad();
+        } else {
+            writeBatches();
+        }
+        return 0;
+    }
+
+    private void runBulkLoad() throws IOException, InterruptedException {
+        List<Workload.CollectionLine> collections = options.createWorkload(0).listCollections();
+        if (collections.size() != 1) {
+            throw new IllegalArgumentException("--bulk loads one collection, so --tenants must be 1");
+        }
+        Shard shard = options.getShard();
+        LoadRequest request = new LoadRequest(
+                collections.getFirst().collection(),
+                TidemarkEngine.SETTINGS.withPartitions(partitionCount),
+                true,
+                null,
+                shard.count() == 1 ? null : loadId,
+                shard.index(),
+                shard.count());
+        long startNanos = System.nanoTime();
+        try (TidemarkClient client = brokers.createClient(BulkLoader.CLIENT_OPTIONS);
+                BulkLoader loader =
+                        loaderOptions.createLoader(client, spec.commandLine().getErr()::println)) {
+            LoadStatus status = loader.runLoad(
+                    request, new GeneratedInput(options.describeReplay(0).corpus(), shard.count()));
+            if (status.hasDocumentCount()) {
+                printProgress("Loaded", status.getDocumentCount(), startNanos);
+            }
+        }
+    }
+
+    private void writeBatches() {
         if (parallelism < 1 || !(maxRate > 0)) {
             throw new IllegalArgumentException("--parallelism and --max-rate must be positive");
         }

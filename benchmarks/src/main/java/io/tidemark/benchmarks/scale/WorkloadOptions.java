@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 /** A picocli mixin. Every client of one run passes the same values, except for {@code --client-index}. */
 public final class WorkloadOptions {
     @Option(names = "--documents", required = true, paramLabel = "N", description = "Documents in all collections.")
-    private int documentCount;
+    private long documentCount;
 
     @Option(names = "--tenants", paramLabel = "N", description = "Collections; 1 is the whole-corpus workload.")
     private int tenantCount = 1;

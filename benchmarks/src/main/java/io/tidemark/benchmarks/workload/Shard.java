@@ -11,12 +11,12 @@ public record Shard(int index, int count) {
         }
     }
 
-    int countTickets(int totalTicketCount) {
+    long countTickets(long totalTicketCount) {
         return Math.ceilDiv(totalTicketCount - index, count);
     }
 
     /** Returns the ticket that is at {@code position} among those of this shard. */
-    int getTicket(int position) {
+    long getTicket(long position) {
         return position * count + index;
     }
 }

@@ -2,7 +2,7 @@ package io.tidemark.benchmarks.workload;
 
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** One client's share of a workload that is too large for files. It is generated as it is read, and never repeats. */
 public final class StreamedWorkload implements RequestSource {
@@ -19,7 +19,7 @@ public final class StreamedWorkload implements RequestSource {
     private final SplittableRandom writeRandom;
 
     /** The parameters that determine the loaded documents. See {@link TenantSizes} for {@code tenantsPerRank}. */
-    public record Corpus(long seed, int documentCount, int tenantCount, int tenantsPerRank) {
+    public record Corpus(long seed, long documentCount, int tenantCount, int tenantsPerRank) {
         public Corpus {
             if (tenantsPerRank < 1 || tenantCount < tenantsPerRank || documentCount < tenantCount) {
                 throw new IllegalArgumentException(
@@ -30,7 +30,7 @@ public final class StreamedWorkload implements RequestSource {
     }
 
     /** The range {@code [start, end)} of one shard's tickets in one tenant. */
-    public record LoadBatch(Tenant tenant, int start, int end) {}
+    public record LoadBatch(Tenant tenant, long start, long end) {}
 
     public StreamedWorkload(Corpus corpus, Shard shard, long trafficSeed) {
         sizes = new TenantSizes(corpus.documentCount(), corpus.tenantCount(), corpus.tenantsPerRank());
@@ -44,7 +44,7 @@ public final class StreamedWorkload implements RequestSource {
 
     public List<LoadBatch> listLoadBatches(int maxDocumentCount) {
         return queriedTenants.stream()
-                .flatMap(tenant -> IntStream.iterate(
+                .flatMap(tenant -> LongStream.iterate(
                                 0, start -> start < tenant.getInitialTicketCount(), start -> start + maxDocumentCount)
                         .mapToObj(start -> new LoadBatch(
                                 tenant, start, Math.min(start + maxDocumentCount, tenant.getInitialTicketCount()))))

@@ -1,10 +1,10 @@
 package io.tidemark.benchmarks.workload;
 
+import com.google.common.primitives.Ints;
 import io.tidemark.client.Document;
 import io.tidemark.client.Filter;
 import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,8 +12,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.lucene.internal.hppc.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** One collection of a generated workload: its tickets' contents, the writes that change them and its queries. */
@@ -44,21 +45,21 @@ public final class Tenant {
 
     /** A write without its text. With both tickets it is a merge, whose upsert includes the text of {@code deletedRevision}. */
     public record WritePlan(
-            int upsertedTicket, int revision, int deletedTicket, int deletedRevision, boolean readYourWrite) {}
+            long upsertedTicket, int revision, long deletedTicket, int deletedRevision, boolean readYourWrite) {}
 
     private final TextModel text;
     private final int index;
     private final String name;
-    private final int documentCount;
+    private final long documentCount;
     private final Shard shard;
     private final Map<Integer, long[]> cannedReplyHashes = new ConcurrentHashMap<>();
     // The remaining fields count and number the tickets of `shard` only.
-    private final int initialTicketCount;
-    private final Map<Integer, int[]> revisionPages = new HashMap<>();
-    private final BitSet deletedTickets = new BitSet();
-    private int ticketCount;
+    private final long initialTicketCount;
+    private final Map<Long, int[]> revisionPages = new HashMap<>();
+    private final LongHashSet deletedTickets = new LongHashSet();
+    private long ticketCount;
 
-    Tenant(TextModel text, int index, String name, int documentCount, Shard shard) {
+    Tenant(TextModel text, int index, String name, long documentCount, Shard shard) {
         if (documentCount < shard.count()) {
             throw new IllegalArgumentException(name + " has " + documentCount + " documents, which is fewer than the "
                     + shard.count() + " clients");
@@ -73,11 +74,11 @@ public final class Tenant {
     }
 
     /** Returns the only tenant of the whole-corpus workload. */
-    public static Tenant createWholeCorpus(long seed, int ticketCount) {
+    public static Tenant createWholeCorpus(long seed, long ticketCount) {
         return createWholeCorpus(new TicketText(seed), ticketCount);
     }
 
-    public static Tenant createWholeCorpus(TextModel text, int ticketCount) {
+    public static Tenant createWholeCorpus(TextModel text, long ticketCount) {
         return new Tenant(text, 0, "tickets", ticketCount, Shard.WHOLE);
     }
 
@@ -89,19 +90,19 @@ public final class Tenant {
         return name;
     }
 
-    int getInitialTicketCount() {
+    long getInitialTicketCount() {
         return initialTicketCount;
     }
 
     /** Returns the shard's tickets at positions {@code [start, end)}, before any write. Thread-safe. */
-    public List<Document> generateInitialTickets(int start, int end) {
-        return IntStream.range(start, end)
+    public List<Document> generateInitialTickets(long start, long end) {
+        return LongStream.range(start, end)
                 .mapToObj(position -> generateShardTicket(position, 0))
                 .toList();
     }
 
     void generateLoad(Consumer<Workload.LoadLine> output) {
-        for (int ticket = 0; ticket < initialTicketCount; ticket++) {
+        for (long ticket = 0; ticket < initialTicketCount; ticket++) {
             Document document = generateShardTicket(ticket, 0);
             output.accept(new Workload.LoadLine(name, document.id(), document.text(), document.attributes()));
         }
@@ -131,20 +132,20 @@ public final class Tenant {
     WritePlan planWrite(SplittableRandom random) {
         boolean readYourWrite = random.nextInt(100) == 0;
         int percentile = random.nextInt(100);
-        int editedTicket = sampleEditedTicket(random);
-        int removedTicket = random.nextInt(ticketCount);
-        boolean isRemovable = removedTicket != editedTicket && !deletedTickets.get(removedTicket);
+        long editedTicket = sampleEditedTicket(random);
+        long removedTicket = sampleBelow(random, ticketCount);
+        boolean isRemovable = removedTicket != editedTicket && !deletedTickets.contains(removedTicket);
         if (percentile < 5 && isRemovable) {
-            deletedTickets.set(removedTicket);
+            deletedTickets.add(removedTicket);
             return new WritePlan(NO_TICKET, 0, shard.getTicket(removedTicket), 0, readYourWrite);
         }
-        if (percentile >= 75 || deletedTickets.get(editedTicket)) {
+        if (percentile >= 75 || deletedTickets.contains(editedTicket)) {
             return new WritePlan(shard.getTicket(ticketCount++), 0, NO_TICKET, 0, readYourWrite);
         }
-        int revision = ++getRevisionPage(editedTicket)[editedTicket % REVISIONS_PER_PAGE];
+        int revision = ++getRevisionPage(editedTicket)[Math.floorMod(editedTicket, REVISIONS_PER_PAGE)];
         if (percentile < 13 && isRemovable) {
-            deletedTickets.set(removedTicket);
-            int removedRevision = getRevisionPage(removedTicket)[removedTicket % REVISIONS_PER_PAGE];
+            deletedTickets.add(removedTicket);
+            int removedRevision = getRevisionPage(removedTicket)[Math.floorMod(removedTicket, REVISIONS_PER_PAGE)];
             return new WritePlan(
                     shard.getTicket(editedTicket),
                     revision,
@@ -156,7 +157,7 @@ public final class Tenant {
     }
 
     /** A map with an entry for each of millions of tickets would pause the replay whenever it grew. */
-    private int[] getRevisionPage(int ticket) {
+    private int[] getRevisionPage(long ticket) {
         return revisionPages.computeIfAbsent(ticket / REVISIONS_PER_PAGE, _ -> new int[REVISIONS_PER_PAGE]);
     }
 
@@ -181,7 +182,7 @@ public final class Tenant {
         int topic = text.sampleTopic(random, index);
         int percentile = random.nextInt(100);
         if (percentile < 4) {
-            return formatIdentifier(random.nextInt(ticketCount * shard.count()) / 5 * 5L);
+            return formatIdentifier(sampleBelow(random, ticketCount * shard.count()) / 5 * 5);
         }
         if (percentile < 8) {
             return text.generatePastedQuery(random, topic);
@@ -205,7 +206,7 @@ public final class Tenant {
                 new Filter.Range(
                         "created_at",
                         null,
-                        computeCreatedAt((int) (ticketCount * shard.count() * random.nextDouble(0.7, 0.99))),
+                        computeCreatedAt((long) (ticketCount * shard.count() * random.nextDouble(0.7, 0.99))),
                         null,
                         null);
             case 7 -> new Filter.And(List.of(isActive, new Filter.Not(new Filter.Equal("public", true))));
@@ -225,19 +226,20 @@ public final class Tenant {
     }
 
     /** Picks a recent ticket (50%), a hot one of any age (20%) or any ticket. */
-    private int sampleEditedTicket(SplittableRandom random) {
+    private long sampleEditedTicket(SplittableRandom random) {
         int decile = random.nextInt(10);
         if (decile < 5) {
-            return ticketCount - 1 - ZipfSampler.sampleRank(random, ticketCount, 200);
+            return ticketCount - 1 - ZipfSampler.sampleRank(random, Ints.saturatedCast(ticketCount), 200);
         }
         return decile < 7
-                ? deriveRandom(Purpose.HOT_TICKET, ZipfSampler.sampleRank(random, 2000, 30), 0)
-                        .nextInt(initialTicketCount)
-                : random.nextInt(ticketCount);
+                ? sampleBelow(
+                        deriveRandom(Purpose.HOT_TICKET, ZipfSampler.sampleRank(random, 2000, 30), 0),
+                        initialTicketCount)
+                : sampleBelow(random, ticketCount);
     }
 
     /** A revision keeps the ticket's description and changes its status, its assignee and its latest comment. Thread-safe. */
-    public Document generateTicket(int ticket, int revision) {
+    public Document generateTicket(long ticket, int revision) {
         SplittableRandom random = deriveRandom(Purpose.TICKET, ticket, 0);
         SplittableRandom revisionRandom = deriveRandom(Purpose.REVISION, ticket, revision);
         int topic = text.sampleTopic(random, index);
@@ -310,8 +312,13 @@ public final class Tenant {
         return Long.toString(10_000_000 + ticket * 7);
     }
 
-    private Document generateShardTicket(int position, int revision) {
+    private Document generateShardTicket(long position, int revision) {
         return generateTicket(shard.getTicket(position), revision);
+    }
+
+    /** A bound that fits an {@code int} uses {@code nextInt}, whose sequence defines the published workloads. */
+    static long sampleBelow(SplittableRandom random, long bound) {
+        return bound <= Integer.MAX_VALUE ? random.nextInt((int) bound) : random.nextLong(bound);
     }
 
     private static int sampleCannedReply(SplittableRandom random) {
@@ -331,11 +338,11 @@ public final class Tenant {
         return "tag-" + ZipfSampler.sampleRank(random, TAG_COUNT, 2);
     }
 
-    private static long computeCreatedAt(int ticket) {
-        return FIRST_CREATED_AT + (long) ticket * SECONDS_PER_TICKET;
+    private static long computeCreatedAt(long ticket) {
+        return FIRST_CREATED_AT + ticket * SECONDS_PER_TICKET;
     }
 
-    public static String formatId(int ticket) {
+    public static String formatId(long ticket) {
         return "t-" + ticket;
     }
 }

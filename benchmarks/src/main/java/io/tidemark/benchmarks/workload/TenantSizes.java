@@ -7,10 +7,10 @@ import java.util.stream.IntStream;
 
 /** Divides documents among tenants by Zipf's law, largest first. Every tenant has at least one. */
 final class TenantSizes {
-    private final int[] endOffsets;
+    private final long[] endOffsets;
 
     /** @param tenantsPerRank how many tenants share each size, which repeats one distribution that many times */
-    TenantSizes(int documentCount, int tenantCount, int tenantsPerRank) {
+    TenantSizes(long documentCount, int tenantCount, int tenantsPerRank) {
         double[] weights = IntStream.range(0, tenantCount)
                 .map(index -> index / tenantsPerRank + 1)
                 .mapToDouble(rank -> 1.0 / rank)
@@ -19,9 +19,9 @@ final class TenantSizes {
             weights[index] += weights[index - 1];
         }
         endOffsets = IntStream.range(0, tenantCount)
-                .map(index -> index
+                .mapToLong(index -> index
                         + 1
-                        + (int) Math.round((documentCount - tenantCount) * weights[index] / weights[tenantCount - 1]))
+                        + Math.round((documentCount - tenantCount) * weights[index] / weights[tenantCount - 1]))
                 .toArray();
     }
 
@@ -38,7 +38,7 @@ final class TenantSizes {
 
     /** Picks a tenant with a probability proportional to its size. */
     int sampleTenantIndex(SplittableRandom random) {
-        int index = Arrays.binarySearch(endOffsets, random.nextInt(endOffsets[endOffsets.length - 1]) + 1);
+        int index = Arrays.binarySearch(endOffsets, Tenant.sampleBelow(random, endOffsets[endOffsets.length - 1]) + 1);
         return index >= 0 ? index : -index - 1;
     }
 }

@@ -5,7 +5,9 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -66,6 +68,38 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
         ImportException refusal = search.findRefusal();
         if (refusal != null) {
             throw refusal;
+        }
+    }
+
+    /** Returns true if {@code input} is a regular file of plain UTF-8 that starts with a JSON row, so that {@link JsonRange} applies. */
+    public boolean isSplittable(ImportInput input) throws IOException {
+        if (!input.isRegularFile() || !charset.equals(StandardCharsets.UTF_8)) {
+            return false;
+        }
+        try (BufferedReader reader = new BufferedReader(new InputStreamReader(input.openStream(), charset))) {
+            String start = peekText(reader);
+            return start.startsWith("{")
+                    && !ExportFileReader.HEADER_START.matcher(start).lookingAt();
+        }
+    }
+
+    /** As for a whole file. Only the line numbers of an {@link ImportException} count from the file's start. */
+    public void readOperations(JsonRange range, OperationSink sink) throws IOException {
+        try {
+            readJson(range.fileName(), range.openStream(), sink);
+        } catch (ImportException badRow) {
+            // Fails again, with the right line number.
+            readJson(range.fileName(), range.openWithPrecedingLines(), sink);
+            throw badRow;
+        }
+    }
+
+    private void readJson(String fileName, InputStream input, OperationSink sink) throws IOException {
+        try (Reader decoded = new InputStreamReader(input, EncodingCheckReader.createDecoder(charset))) {
+            JsonRowReader.readRows(
+                    fileName,
+                    new EncodingCheckReader(fileName, decoded),
+                    row -> sink.addOperation(mapping.mapRow(row)));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.cli.importer;
 
+import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,12 +14,13 @@ import org.apache.commons.io.input.CloseShieldInputStream;
 import org.apache.commons.io.input.TeeInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** A file or a pipe whose start can be read once before the import reads all of it. */
+/** A file or a pipe whose start can be read before the import reads all of it. */
 public final class ImportInput implements Closeable {
     private static final String STANDARD_INPUT = "-";
 
     private final String argument;
     private final InputStream standardInput;
+    private final Closer closer = Closer.create();
     private @Nullable Preview preview;
 
     /** A pipe, and a temporary file with the bytes that were read from it. */
@@ -47,31 +49,29 @@ public final class ImportInput implements Closeable {
     }
 
     /** Returns whether each {@link #openStream} returns an independent stream. */
-    private boolean isRegularFile() {
+    public boolean isRegularFile() {
         return !isStandardInput() && Files.isRegularFile(Path.of(argument));
     }
 
-    InputStream openPreview() throws IOException {
+    /** Returns the content from its start, without consuming it for {@link #openStream}. */
+    public InputStream openPreview() throws IOException {
         if (isRegularFile()) {
             return openStream();
         }
         preview = new Preview(
-                openStream(),
-                FileChannel.open(
+                closer.register(openStream()),
+                closer.register(FileChannel.open(
                         Files.createTempFile("tidemark-import", null),
                         StandardOpenOption.READ,
                         StandardOpenOption.WRITE,
-                        StandardOpenOption.DELETE_ON_CLOSE));
+                        StandardOpenOption.DELETE_ON_CLOSE)));
         return new TeeInputStream(
                 CloseShieldInputStream.wrap(preview.pipe()), Channels.newOutputStream(preview.copy()));
     }
 
     @Override
     public void close() throws IOException {
-        if (preview != null) {
-            preview.copy().close();
-            preview.pipe().close();
-        }
+        closer.close();
     }
 
     private boolean isStandardInput() {

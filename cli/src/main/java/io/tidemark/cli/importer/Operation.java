@@ -66,7 +66,7 @@ public record Operation(
                 && document.version().equals(stored.version());
     }
 
-    String formatLocation() {
+    public String formatLocation() {
         return fileName + ":" + lineNumber;
     }
 

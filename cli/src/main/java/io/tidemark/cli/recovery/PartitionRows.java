@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.cli.bulk.StoredFormats;
 import io.tidemark.cli.recovery.RecoveredRow.State;
 import io.tidemark.client.Document;
 import io.tidemark.index.segment.DocumentKey;

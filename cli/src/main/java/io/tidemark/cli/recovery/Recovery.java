@@ -5,6 +5,7 @@ import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.cli.backup.ParallelTasks;
+import io.tidemark.cli.bulk.StoredFormats;
 import io.tidemark.cli.exporter.ExportLine;
 import io.tidemark.cli.importer.CollectionImport;
 import io.tidemark.cli.importer.ImportCounts;

@@ -64,13 +64,18 @@ public record ResolvedMutation(
         }
         if (operation.hasVersion()) {
             long recordedVersion = RowSource.findVersion(newestFirst, key, Long.MAX_VALUE);
-            if (operation.getIsDelete()
-                    ? operation.getVersion() < recordedVersion
-                    : operation.getVersion() <= recordedVersion) {
+            if (!supersedesVersion(operation, recordedVersion)) {
                 return null;
             }
         }
         return new ResolvedMutation(key, mutation, null);
+    }
+
+    /** Returns true if the versioned {@code operation} applies to a key whose last client version is {@code recordedVersion}. */
+    public static boolean supersedesVersion(Operation operation, long recordedVersion) {
+        return operation.getIsDelete()
+                ? operation.getVersion() >= recordedVersion
+                : operation.getVersion() > recordedVersion;
     }
 
     /** The newest source with an operation on the key decides, so a row need not have its end from a newer source. */

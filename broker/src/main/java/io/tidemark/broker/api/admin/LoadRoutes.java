@@ -25,6 +25,7 @@ import io.tidemark.query.Deadline;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 
 /** The handler that the workers of a bulk load call. They run this release, so its messages are Protocol Buffers in Base64. */
 record LoadRoutes(ControllerClient controller) {
@@ -35,19 +36,16 @@ record LoadRoutes(ControllerClient controller) {
     }
 
     private JsonBody handleRequest(Exchange exchange) {
-        Command command = JsonInput.parseBody(exchange.readBody(), this::readCommand);
-        Deadline deadline = exchange.createDefaultDeadline();
+        Function<Deadline, LoadStatus.Builder> action = JsonInput.parseBody(exchange.readBody(), this::readAction);
         RollbackGate.checkView(controller.getView());
-        LoadStatus.Builder status = command.hasCreateCollection()
-                ? startLoad(command.getCreateCollection(), deadline)
-                : updateLoad(command, deadline);
+        LoadStatus.Builder status = action.apply(exchange.createDefaultDeadline());
         status.setObjectStoreLocation(controller.getView().getObjectStore().getLocation())
                 .setClusterPartitionCount(controller.getView().getPartitionCount());
         return json -> json.writeStringProperty(
                 "status", Base64.getEncoder().encodeToString(status.build().toByteArray()));
     }
 
-    private LoadStatus.Builder startLoad(CreateCollection command, Deadline deadline) {
+    private LoadStatus.Builder startLoad(CreateCollection command, boolean replaces, Deadline deadline) {
         CollectionService collections = new CollectionService(controller);
         String name = CollectionNames.getBaseName(command.getName());
         Futures.awaitController(controller.requestFreshCut(), deadline);
@@ -57,10 +55,17 @@ record LoadRoutes(ControllerClient controller) {
                     "A load with this load_id has already published collection '" + name
                             + "'; give a new load another id");
         }
+        if (!replaces && controller.getView().findCollection(name) != null) {
+            throw new TidemarkException(
+                    ErrorCode.COLLECTION_EXISTS,
+                    "Collection '" + name
+                            + "' exists; pass --replace to discard its documents, or add rows with `import`");
+        }
         return LoadStatus.newBuilder().setCollection(collections.createCollection(command, deadline));
     }
 
-    private LoadStatus.Builder updateLoad(Command command, Deadline deadline) {
+    private LoadStatus.Builder updateLoad(UpdateLoad update, Deadline deadline) {
+        Command command = Command.newBuilder().setUpdateLoad(update).build();
         LoadStatus.Builder status =
                 Futures.awaitController(controller.submitCommand(command), deadline).getLoadStatus().toBuilder();
         if (status.getPhase() == LoadPhase.LOAD_PUBLISHING && status.getOwnedIndexesCount() > 0) {
@@ -75,32 +80,37 @@ record LoadRoutes(ControllerClient controller) {
         return status;
     }
 
-    private Command readCommand(JsonInput input) {
-        Command.Builder command = Command.newBuilder();
+    private Function<Deadline, LoadStatus.Builder> readAction(JsonInput input) {
+        Function<Deadline, LoadStatus.Builder> action = null;
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
-            switch (name) {
-                case "start" -> command.setCreateCollection(readStart(input));
-                case "update" -> command.setUpdateLoad(readUpdate(input));
+            action = switch (name) {
+                case "start" -> readStart(input);
+                case "update" -> {
+                    UpdateLoad update = readUpdate(input);
+                    yield deadline -> updateLoad(update, deadline);
+                }
                 default -> throw input.refuseField("start or update");
-            }
+            };
         }
-        if (command.getKindCase() == Command.KindCase.KIND_NOT_SET) {
+        if (action == null) {
             throw JsonInput.createFailure("'start' or 'update' is required; use `tidemark bulk-load`");
         }
-        return command.build();
+        return action;
     }
 
-    private CreateCollection readStart(JsonInput input) {
+    private Function<Deadline, LoadStatus.Builder> readStart(JsonInput input) {
         input.requireObject();
         CreateCollection.Builder command = AdminParser.createDefaultSettings("")
                 .setTtlMs(Limits.LOAD_TTL_MS)
                 .setLoadInputCount(1);
         String loadId = UUID.randomUUID().toString();
+        boolean replaces = false;
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
             switch (name) {
                 case "collection" -> command.setName(input.readString());
                 case "load_id" -> loadId = input.readString();
                 case "input_count" -> command.setLoadInputCount(input.readOptionalInteger(1, MAX_INPUT_COUNT, 1));
+                case "replace" -> replaces = input.readBoolean();
                 case "origin" -> command.setOrigin(PublishParser.readOrigin(input));
                 default ->
                     AdminParser.readSetting(
@@ -108,13 +118,13 @@ record LoadRoutes(ControllerClient controller) {
                             name,
                             command,
                             controller.getView().getPartitionCount(),
-                            "collection, load_id, input_count, origin, ");
+                            "collection, load_id, input_count, replace, origin,  ");
             }
         }
         long suffix = Hashing.sha256().hashUnencodedChars(loadId).asLong();
-        return command.setName(
-                        CollectionNames.createHiddenName(Exchange.checkCollectionName(command.getName()), suffix))
-                .build();
+        command.setName(CollectionNames.createHiddenName(Exchange.checkCollectionName(command.getName()), suffix));
+        boolean dropsPredecessor = replaces;
+        return deadline -> startLoad(command.build(), dropsPredecessor, deadline);
     }
 
     private static UpdateLoad readUpdate(JsonInput input) {

@@ -1,4 +1,4 @@
-package io.tidemark.cli.recovery;
+package io.tidemark.cli.bulk;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.TextFields;
@@ -17,10 +17,10 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** Converts stored collections and rows to the client's types. A new setting or part of a document must be added here. */
-final class StoredFormats {
+public final class StoredFormats {
     private StoredFormats() {}
 
-    static CollectionSettings convertSettings(Collection collection, int clusterPartitionCount) {
+    public static CollectionSettings convertSettings(Collection collection, int clusterPartitionCount) {
         int dimensionCount = collection.getVectorDimensionCount();
         Map<String, Integer> textFields = new LinkedHashMap<>();
         collection.getTextFieldsList().forEach(field -> textFields.put(field.getName(), field.getWeight()));
@@ -32,7 +32,7 @@ final class StoredFormats {
                 .withVectorDimensions(dimensionCount == 0 ? null : dimensionCount);
     }
 
-    static Document convertDocument(String id, ByteString text, ByteString attributes, ByteString vector)
+    public static Document convertDocument(String id, ByteString text, ByteString attributes, ByteString vector)
             throws IOException {
         boolean hasFields = TextFields.hasFields(text);
         return new Document(

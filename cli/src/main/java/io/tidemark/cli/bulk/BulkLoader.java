@@ -1,0 +1,111 @@
+package io.tidemark.cli.bulk;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.tidemark.api.cluster.ClusterId;
+import io.tidemark.api.proto.LoadStatus;
+import io.tidemark.cli.backup.BackupLocation;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.storage.ObjectStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's threads, temporary files and connection to the object store, for any number of loads. Thread-safe. Until it
+ * is closed, a SIGINT or SIGTERM interrupts the thread that created it, and waits for its cleanup.
+ */
+public final class BulkLoader implements Closeable {
+    /** About a minute of retries, so that a load outlasts a restart of brokers or controllers. */
+    public static final ClientOptions CLIENT_OPTIONS = ClientOptions.DEFAULT.withMaxAttemptCount(48);
+
+    private static final int MIN_TRANSFER_COUNT = 16;
+    private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(30);
+
+    final LoadClient client;
+    final TaskPool pool;
+    final TaskPool transfers;
+    final WorkDirectory directory;
+    final Consumer<String> messages;
+
+    private final @Nullable String storeLocation;
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private final Thread shutdownHook;
+
+    @GuardedBy("this")
+    private @Nullable ObjectStore store;
+
+    /**
+     * @param storeLocation null for the location that the cluster's indexers use
+     * @param messages receives the progress
+     */
+    public BulkLoader(
+            TidemarkClient client,
+            @Nullable String storeLocation,
+            Path temporaryDirectory,
+            int threadCount,
+            Consumer<String> messages)
+            throws IOException {
+        this.client = new LoadClient(client);
+        this.storeLocation = storeLocation;
+        this.messages = messages;
+        directory = new WorkDirectory(temporaryDirectory);
+        pool = new TaskPool("load", threadCount);
+        transfers = new TaskPool("load-transfer", Math.max(MIN_TRANSFER_COUNT, threadCount));
+        Thread owner = Thread.currentThread();
+        shutdownHook = new Thread(() -> {
+            owner.interrupt();
+            var _ = Uninterruptibles.awaitUninterruptibly(closed, CLEANUP_TIMEOUT);
+        });
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+    }
+
+    /** Works on the load until any worker has published it. The result lacks the counts if this worker missed the last phase. */
+    public LoadStatus runLoad(LoadRequest request, LoadInput input) throws IOException, InterruptedException {
+        try (LoadWorker worker = new LoadWorker(this, request, input, client.startLoad(request))) {
+            return worker.runTasks();
+        }
+    }
+
+    /** A directory with the store's path on another machine would accept the segments, which no reader could find. */
+    synchronized ObjectStore getStore(String clusterLocation) throws IOException {
+        if (store == null) {
+            String location = Objects.requireNonNullElse(storeLocation, clusterLocation);
+            if (clusterLocation.isEmpty()) {
+                throw new IOException("The cluster has no object store yet; start an indexer");
+            }
+            ClusterId clusterId = new ClusterId(
+                    client.client().getStatusJson().path("cluster_id").asString());
+            ObjectStore opened = ObjectStore.isMissingDirectory(location) ? null : ObjectStore.open(location);
+            if (opened == null || !BackupLocation.isStoreOf(opened, clusterId)) {
+                try (opened) {
+                    throw new IOException(
+                            "On this machine, " + location + " is not the object store of cluster " + clusterId
+                                    + "; run the command where that store is mounted, or with the indexers' AWS_* variables");
+                }
+            }
+            store = opened;
+        }
+        return store;
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        try (directory;
+                pool;
+                transfers;
+                ObjectStore _ = store) {
+            Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        } catch (IllegalStateException _) {
+            // The hook is running.
+        } finally {
+            closed.countDown();
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package io.tidemark.cli.bulk;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.tidemark.cli.importer.CollectionImport;
+import io.tidemark.cli.importer.DocumentReader;
+import io.tidemark.cli.importer.ImportException;
+import io.tidemark.cli.importer.ImportInput;
+import io.tidemark.cli.importer.JsonRange;
+import io.tidemark.cli.importer.Operation;
+import io.tidemark.cli.importer.OperationSink;
+import io.tidemark.cli.importer.SettingsBinder;
+import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.Document;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import org.apache.lucene.util.IOConsumer;
+
+/** One worker's files. It reads several at once, and a plain file of JSON lines in several ranges. */
+public final class FileInput implements LoadInput {
+    private static final long RANGE_BYTES = 8 << 20;
+
+    /** A row's sequence is its part's index, followed by this many bits of its index in the part. */
+    private static final int ROW_INDEX_BITS = 38;
+
+    private final List<ImportInput> files;
+    private final DocumentReader reader;
+    private final CollectionImport.Options options;
+    private final long fingerprint;
+
+    public FileInput(List<ImportInput> files, DocumentReader reader, CollectionImport.Options options)
+            throws IOException {
+        this.files = files;
+        this.reader = reader;
+        this.options = options;
+        Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+        for (ImportInput file : files) {
+            hasher.putUnencodedChars(file.getName())
+                    .putLong(file.isRegularFile() ? Files.size(Path.of(file.getName())) : 0);
+        }
+        fingerprint = hasher.hash().asLong();
+    }
+
+    /** Returns the settings with which {@code import} would create the collection, from the options and the first row. */
+    public CollectionSettings readSettings() throws IOException {
+        SettingsBinder binder = new SettingsBinder(options, () -> false, settings -> settings);
+        OperationSink firstRowSink = new OperationSink() {
+            @Override
+            public void requireSettings(CollectionSettings exported) {
+                binder.requireSettings(exported);
+            }
+
+            @Override
+            public void addOperation(Operation operation) {
+                var _ = binder.bindOperation(operation);
+                throw new CancellationException();
+            }
+        };
+        try {
+            for (ImportInput file : files) {
+                reader.readOperations(file.getName(), file.openPreview(), firstRowSink);
+            }
+        } catch (CancellationException _) {
+            // The first row has decided the settings.
+        }
+        return binder.openCollection(options.settings());
+    }
+
+    @Override
+    public long getFingerprint() {
+        return fingerprint;
+    }
+
+    @Override
+    public void readRows(int inputIndex, Shuffle shuffle) throws IOException, InterruptedException {
+        List<IOConsumer<OperationSink>> parts = new ArrayList<>();
+        for (ImportInput file : files) {
+            if (reader.isSplittable(file)) {
+                JsonRange.splitFile(file.getName(), RANGE_BYTES)
+                        .forEach(range -> parts.add(sink -> reader.readOperations(range, sink)));
+            } else {
+                parts.add(sink -> reader.readOperations(file, sink));
+            }
+        }
+        CollectionSettings settings = StoredFormats.convertSettings(shuffle.getCollection(), Integer.MAX_VALUE);
+        shuffle.getPool().runTasks(parts.size(), index -> {
+            try (Shuffle.RowWriter writer = shuffle.openWriter()) {
+                parts.get(index)
+                        .accept(new PartSink(
+                                new SettingsBinder(options, () -> true, _ -> settings),
+                                writer,
+                                index.longValue() << ROW_INDEX_BITS));
+            }
+        });
+    }
+
+    private static final class PartSink implements OperationSink {
+        private final SettingsBinder binder;
+        private final Shuffle.RowWriter writer;
+        private long sequence;
+
+        PartSink(SettingsBinder binder, Shuffle.RowWriter writer, long firstSequence) {
+            this.binder = binder;
+            this.writer = writer;
+            this.sequence = firstSequence;
+        }
+
+        @Override
+        public void requireSettings(CollectionSettings exported) {
+            binder.requireSettings(exported);
+        }
+
+        @Override
+        public void addOperation(Operation operation) {
+            Document document = binder.bindOperation(operation).document();
+            try {
+                if (operation.isDelete()) {
+                    writer.addDelete(sequence++, document.id(), document.version());
+                } else {
+                    writer.addDocument(sequence++, document);
+                }
+            } catch (IllegalArgumentException badRow) {
+                throw new ImportException(operation.formatLocation(), String.valueOf(badRow.getMessage()));
+            } catch (IOException failure) {
+                // The readers would report an UncheckedIOException as a fault of the input file.
+                throw new IllegalStateException("Cannot store the sorted rows: " + failure.getMessage(), failure);
+            }
+        }
+    }
+}

@@ -247,11 +247,10 @@ final class LogWriter {
         }
         Comparator<ShardAppender> byDelay = Comparator.comparingLong(appender -> appender.estimateDelayNanos(nowNanos));
         if (queuedBytes < FULL_BATCH_BYTES) {
-            long roundNumber = (latestTs + (nowNanos - latestCutNanos) / 1000 + batchIntervalMicros / 2) / batchIntervalMicros;
             // If the best shard is busy, waiting for its reply is still faster than trying one that was slow.
             return appenders.stream()
                     .filter(ShardAppender::hasLeader)
-                    .min(byDelay.thenComparingInt(appender -> Math.floorMod(appender.getShardId() + roundNumber, appenders.size())))
+                    .min(byDelay)
                     .filter(appender -> appender.getUnansweredCount() == 0)
                     .orElse(null);
         }

@@ -119,38 +119,11 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
         return proposal.whenComplete((_, _) -> proposals.remove(id, proposal));
     }
 
-    // Confined to the proposer.
-    private long roundStartNanos = System.nanoTime();
-    private int roundBatchCount;
-    private int expectedBatchCount;
-
-    /** Under load, replication waits up to 5 ms for as many batches as the previous round had. */
-    private CompletableFuture<ByteString> proposeInRound(Batch batch) {
-        RaftMember member = getRaftMember();
-        if (batch.getRecordCount() < LogWriter.MIN_LOADED_RECORD_COUNT) {
-            return member.proposeEntry(batch.toByteString());
-        }
-        long nowNanos = System.nanoTime();
-        if (nowNanos - roundStartNanos > 25_000_000) {
-            roundStartNanos = nowNanos;
-            expectedBatchCount = roundBatchCount;
-            roundBatchCount = 0;
-            if (expectedBatchCount > 1) {
-                member.deferReplication(5_000_000);
-            }
-        }
-        CompletableFuture<ByteString> result = member.proposeEntry(batch.toByteString());
-        if (++roundBatchCount == expectedBatchCount) {
-            member.deferReplication(0);
-        }
-        return result;
-    }
-
     private CompletableFuture<AppendReply> proposeBatch(Batch batch) {
         long windowMicros = batch.getCommitDeadlineTs()
                 - controller.getView().getLatestCut().getTs();
         return CompletableFuture.completedFuture(batch)
-                .thenComposeAsync(_ -> proposeInRound(batch), proposer)
+                .thenComposeAsync(_ -> getRaftMember().proposeEntry(batch.toByteString()), proposer)
                 .thenApply(result -> LogFormat.parseAliased(AppendReply.parser(), result).toBuilder()
                         .setIsLeader(true)
                         .build())

@@ -56,7 +56,6 @@ final class FollowerAppender extends LogAppenderBase {
     /** Not null while the appender is idle. */
     private volatile @Nullable AppendEntriesRequestProto idleHeartbeat;
 
-    private volatile long deferralEndNanos = System.nanoTime();
     private boolean isReachable = true;
     private volatile boolean isLeaderUnreachable;
     private volatile boolean hasDiskSpace;
@@ -86,10 +85,7 @@ final class FollowerAppender extends LogAppenderBase {
     public void run() throws InterruptedException {
         try (heartbeatStream) {
             while (isRunning()) {
-                long deferralNanos = deferralEndNanos - System.nanoTime();
-                if (deferralNanos > 0) {
-                    signals.poll(deferralNanos, TimeUnit.NANOSECONDS);
-                } else if (shouldSendAppendEntries() || sentCommitIndex < announcedCommitIndex) {
+                if (shouldSendAppendEntries() || sentCommitIndex < announcedCommitIndex) {
                     idleHeartbeat = null;
                     replicateOnce();
                 } else if (idleHeartbeat == null) {
@@ -120,13 +116,6 @@ final class FollowerAppender extends LogAppenderBase {
     @Override
     public void notifyLogAppender() {
         signals.offer(true);
-    }
-
-    void deferEntries(long delayNanos) {
-        deferralEndNanos = System.nanoTime() + delayNanos;
-        if (delayNanos <= 0) {
-            notifyLogAppender();
-        }
     }
 
     void announceCommitIndex() {

@@ -194,14 +194,6 @@ final class GroupSupervisor implements RaftMember {
     }
 
     @Override
-    public void deferReplication(long delayNanos) {
-        RatisMember running = member;
-        if (running != null) {
-            running.deferReplication(delayNanos);
-        }
-    }
-
-    @Override
     public ByteString readCommand(long index) throws IOException {
         return getMember().readCommand(index);
     }

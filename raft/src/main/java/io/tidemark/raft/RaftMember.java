@@ -29,9 +29,6 @@ public interface RaftMember extends AutoCloseable {
     /** Makes a leader send its commit index to the followers now, not with the next entry or heartbeat. */
     void announceCommitIndex();
 
-    /** Makes a leader send no entry to its followers for {@code delayNanos}, so that later entries share the request. */
-    default void deferReplication(long delayNanos) {}
-
     /** Reads the command of an applied entry; throws if it was compacted. May block on the disk. */
     ByteString readCommand(long index) throws IOException;
 

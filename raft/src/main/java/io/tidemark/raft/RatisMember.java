@@ -437,10 +437,6 @@ final class RatisMember implements AutoCloseable {
         transport.listAppenders().forEach(FollowerAppender::announceCommitIndex);
     }
 
-    void deferReplication(long delayNanos) {
-        transport.listAppenders().forEach(appender -> appender.deferEntries(delayNanos));
-    }
-
     ByteString readCommand(long index) throws IOException {
         LogEntryProto entry = EntryReader.readEntry(division.getRaftLog(), index);
         if (entry == null) {

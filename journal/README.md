@@ -21,6 +21,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Write credits](write-credits.md)
 - [The write path: fixed cost, latency and throughput](write-path-cost.md)
 - [Write latency on a saturated machine](write-tail-latency.md)
+- [The idle cluster, and the log's fixed cost](idle-and-fixed-cost.md)
 - [Bulk writes on 32 cores](write-throughput.md)
 - [Bounded bursts on the controller's streams](bounded-controller-streams.md)
 - [Reconnection backs off with the length of the outage](reconnection-backoff.md)

@@ -69,7 +69,7 @@ record TrueNeighbors(List<RecallQuery> queries, List<List<Neighbor>> neighbors) 
         Tenant tenant = workload.createTenant();
         int sampleCount = Math.min(workload.documentCount(), MAX_ATTRIBUTE_SAMPLE_COUNT);
         List<Map<String, Object>> sample = IntStream.range(0, sampleCount)
-                .mapToObj(i -> tenant.generateTicket(((long) i * workload.documentCount() / sampleCount), 0)
+                .mapToObj(i -> tenant.generateTicket((long) i * workload.documentCount() / sampleCount, 0)
                         .attributes())
                 .toList();
         long ticketCount = (long) workload.documentCount() * workload.partitionCount();

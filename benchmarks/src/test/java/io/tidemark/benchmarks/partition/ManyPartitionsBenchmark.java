@@ -105,8 +105,8 @@ final class ManyPartitionsBenchmark {
         }
         IntStream.range(0, DOCUMENT_COUNT / LOAD_BATCH_SIZE)
                 .parallel()
-                .mapToObj(
-                        batch -> tenant.generateInitialTickets(batch * LOAD_BATCH_SIZE, (batch + 1) * LOAD_BATCH_SIZE))
+                .mapToObj(batch ->
+                        tenant.generateInitialTickets((long) batch * LOAD_BATCH_SIZE, (batch + 1L) * LOAD_BATCH_SIZE))
                 .map(tickets -> PartitionBuilder.convertWrite(WriteRequest.ofUpserts(tickets), timestamp))
                 .forEachOrdered(mutations -> mutations.forEach(
                         mutation -> findPartition(mutation).unflushed.add(mutation)));

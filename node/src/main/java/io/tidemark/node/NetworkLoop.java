@@ -57,7 +57,7 @@ public final class NetworkLoop extends SingleThreadIoEventLoop {
     public static IoHandlerFactory createIoFactory() {
         return Epoll.isAvailable()
                 ? executor ->
-                        new PersistentEpollHandler(EpollIoHandler.newFactory().newHandler(executor))
+                        new HalfCloseEpollHandler(EpollIoHandler.newFactory().newHandler(executor))
                 : NioIoHandler.newFactory();
     }
 

@@ -8,15 +8,20 @@ import io.grpc.netty.shaded.io.netty.channel.IoRegistration;
 import io.grpc.netty.shaded.io.netty.channel.epoll.EpollIoOps;
 
 /**
- * Keeps a socket in the epoll set while it waits for no event, as after a client has closed its side. Netty 4.2.17 removes such a
- * socket and does not add it again, so its next read or blocked write fails with ENOENT. See {@code journal/request-path.md}.
+ * Corrects how Netty 4.2.17 treats a socket whose peer has closed its side. See {@code journal/request-path.md}.
+ *
+ * <ul>
+ *   <li>On EPOLLRDHUP, Netty reads the whole socket buffer although reads are paused. Without that event, a read finds the end.
+ *   <li>Netty removes a socket that waits for no event from the epoll set, and its next read or blocked write fails with ENOENT.
+ * </ul>
  */
-record PersistentEpollHandler(IoHandler delegate) implements IoHandler {
+record HalfCloseEpollHandler(IoHandler delegate) implements IoHandler {
     private record Registration(IoRegistration delegate) implements IoRegistration {
         /** Edge triggering reports an error or a hang-up only once. */
         @Override
         public long submit(IoOps operations) {
-            return delegate.submit(EpollIoOps.NONE.equals(operations) ? EpollIoOps.EPOLLET : operations);
+            EpollIoOps events = ((EpollIoOps) operations).without(EpollIoOps.EPOLLRDHUP);
+            return delegate.submit(events.equals(EpollIoOps.NONE) ? EpollIoOps.EPOLLET : events);
         }
 
         @Override

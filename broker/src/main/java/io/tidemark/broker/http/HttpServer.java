@@ -13,9 +13,11 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.RecvByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2SecurityUtil;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.node.ListenAddress;
@@ -144,6 +146,8 @@ public final class HttpServer implements AutoCloseable {
     private static SslContext createTls(TlsIdentity identity) throws IOException {
         return SslContextBuilder.forServer(identity.privateKey(), identity.chain())
                 .protocols("TLSv1.3", "TLSv1.2")
+                // Netty's default includes ciphers without forward secrecy.
+                .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
                 .build();
     }
 

@@ -148,7 +148,7 @@ final class RequestBody extends InputStream {
         return bytes.length == 0 ? -1 : Byte.toUnsignedInt(bytes[0]);
     }
 
-    /** The caller must have reserved twice {@code length}, because this pipe buffers up to that much. */
+    /** The caller must have reserved twice the larger of {@code length} and the bytes so far, which this pipe may buffer. */
     @Override
     public synchronized int read(byte[] bytes, int offset, int length) throws IOException {
         if (length == 0) {
@@ -164,6 +164,11 @@ final class RequestBody extends InputStream {
         int byteCount = Math.min(length, end - start);
         System.arraycopy(buffer, start, bytes, offset, byteCount);
         start += byteCount;
+        if (isConsumed()) {
+            buffer = NO_BYTES;
+            start = 0;
+            end = 0;
+        }
         return byteCount == 0 ? -1 : byteCount;
     }
 
@@ -172,7 +177,7 @@ final class RequestBody extends InputStream {
         if (isInputEnded) {
             throw new EOFException("The connection ended inside a request body");
         }
-        bufferLimitBytes = Math.clamp(length, MIN_BUFFER_LIMIT_BYTES, MAX_BUFFER_LIMIT_BYTES);
+        bufferLimitBytes = Math.clamp(Math.max(length, receivedBytes), MIN_BUFFER_LIMIT_BYTES, MAX_BUFFER_LIMIT_BYTES);
         connection.requestInput(isContinuePending);
         isContinuePending = false;
         isAwaitingInput = true;

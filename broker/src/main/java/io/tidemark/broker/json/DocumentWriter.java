@@ -16,15 +16,22 @@ import io.tidemark.broker.search.FieldSelection;
 import java.io.IOException;
 import java.util.function.Predicate;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.SerializedString;
 
 /** Writes the fields of documents and operations into the generator's current object. */
 public final class DocumentWriter {
+    // The names that every hit has are encoded once.
+    private static final SerializedString ID = new SerializedString("id");
+    private static final SerializedString TEXT = new SerializedString("text");
+    private static final SerializedString ATTRIBUTES = new SerializedString("attributes");
+    private static final SerializedString COMMIT_TS = new SerializedString("commit_ts");
+
     private DocumentWriter() {}
 
     /** {@code vectorName} is the property of the document's vector. {@code document} has only the selected attributes. */
     public static void writeDocument(
             JsonGenerator json, StoredDocument document, FieldSelection fields, String vectorName) {
-        writeUtf8Property(json, "id", document.getId());
+        writeUtf8(json.writeName(ID), document.getId());
         if (fields.hasAllText()) {
             writeText(json, document.getText());
         } else if (fields.hasText()) {
@@ -39,7 +46,7 @@ public final class DocumentWriter {
         if (document.hasVersion()) {
             json.writeNumberProperty("version", document.getVersion());
         }
-        json.writeNumberProperty("commit_ts", document.getCommitTs());
+        json.writeName(COMMIT_TS).writeNumber(document.getCommitTs());
     }
 
     /** Writes an upsert, a patch or a delete as it was sent. */
@@ -61,7 +68,7 @@ public final class DocumentWriter {
         if (TextFields.hasFields(storedText)) {
             writeTexts(json, storedText, _ -> true);
         } else {
-            writeUtf8Property(json, "text", storedText);
+            writeUtf8(json.writeName(TEXT), storedText);
         }
     }
 
@@ -118,7 +125,7 @@ public final class DocumentWriter {
 
     /** Reads the message in place: parsed, it can be 17 times as large, and a slow client would keep it on the heap. */
     private static void writeAttributes(JsonGenerator json, ByteString attributes) {
-        json.writeObjectPropertyStart("attributes");
+        json.writeName(ATTRIBUTES).writeStartObject();
         try {
             byte[] bytes = attributes.toByteArray();
             CodedInputStream input = CodedInputStream.newInstance(bytes);

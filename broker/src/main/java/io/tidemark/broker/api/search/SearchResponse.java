@@ -17,9 +17,16 @@ import io.tidemark.broker.search.SearchPage;
 import io.tidemark.text.Bm25Formula;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.SerializedString;
 
 /** The body of a search response. A score is printed as the shortest decimal that parses to its float32. */
 public record SearchResponse(SearchPage page) implements JsonBody {
+    // The names that every hit has are encoded once.
+    private static final SerializedString SCORE = new SerializedString("score");
+    private static final SerializedString RANK = new SerializedString("rank");
+    private static final SerializedString KEYWORD = new SerializedString("keyword");
+    private static final SerializedString VECTOR = new SerializedString("vector");
+
     private static final double MICROS_PER_MILLI = 1_000;
 
     @Override
@@ -51,16 +58,16 @@ public record SearchResponse(SearchPage page) implements JsonBody {
                 : page.annotations().get(index);
         json.writeStartObject();
         DocumentWriter.writeDocument(json, page.documents().get(index), page.fields(), "document_vector");
-        json.writeNumberProperty("score", hit.score());
+        json.writeName(SCORE).writeNumber(hit.score());
         if (hit.keyword() != null) {
-            startLane(json, "keyword", hit.keyword());
+            startLane(json, KEYWORD, hit.keyword());
             if (annotation.keyword() != null) {
                 writeKeywordExplanation(json, annotation.keyword());
             }
             json.writeEndObject();
         }
         if (hit.vector() != null) {
-            startLane(json, "vector", hit.vector());
+            startLane(json, VECTOR, hit.vector());
             if (annotation.vector() != null) {
                 writeVectorExplanation(json, annotation.vector());
             }
@@ -72,10 +79,10 @@ public record SearchResponse(SearchPage page) implements JsonBody {
         json.writeEndObject();
     }
 
-    private static void startLane(JsonGenerator json, String laneName, LaneRank laneRank) {
-        json.writeObjectPropertyStart(laneName);
-        json.writeNumberProperty("rank", laneRank.rank());
-        json.writeNumberProperty("score", laneRank.score());
+    private static void startLane(JsonGenerator json, SerializedString laneName, LaneRank laneRank) {
+        json.writeName(laneName).writeStartObject();
+        json.writeName(RANK).writeNumber(laneRank.rank());
+        json.writeName(SCORE).writeNumber(laneRank.score());
     }
 
     private static void writeKeywordExplanation(JsonGenerator json, KeywordExplainer.Explanation explanation) {

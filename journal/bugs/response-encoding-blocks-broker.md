@@ -7,3 +7,5 @@
 **Fix.** A connection parks briefly after each 256 KiB that it reads or writes (`CarrierThreads`), whatever the route.
 
 **Test.** `ClientConnectionTest`. **Cost.** One thread switch for each 256 KiB.
+
+**Later.** With [Netty](../request-path.md), a response parks for the event loop after each 64 KiB, which replaces that pause.

@@ -1,0 +1,84 @@
+package io.tidemark.broker.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ticker;
+import com.google.common.io.Closer;
+import io.tidemark.broker.admission.AdmissionController;
+import io.tidemark.broker.admission.MemoryBudget;
+import io.tidemark.broker.admission.SharedResultQuota;
+import io.tidemark.broker.search.RoundCounters;
+import io.tidemark.broker.snapshot.FreshnessProof;
+import io.tidemark.exchange.GrpcLink;
+import io.tidemark.exchange.SystemScheduler;
+import io.tidemark.query.tree.QueryTree;
+import io.tidemark.testsupport.FakeController;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import tools.jackson.core.JsonGenerator;
+
+/** The real server with a budget for a few bodies of {@link #BODY_BYTES}. It never disconnects a slow client for its memory. */
+abstract class HttpServerFixture {
+    static final int BODY_BYTES = 40 << 10;
+
+    final MemoryBudget budget = new MemoryBudget(8L * BodyReader.BODY_MEMORY_FACTOR * BODY_BYTES, Duration.ZERO);
+    private final Closer closer = Closer.create();
+    private HttpServer server;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        FakeController controller = new FakeController(1, 1_000_000);
+        SystemScheduler scheduler = new SystemScheduler();
+        closer.register(scheduler::close);
+        QueryTree tree = new QueryTree(
+                "broker",
+                1,
+                16,
+                GrpcLink.createFactory(_ -> {
+                    throw new AssertionError("This test has no reader");
+                }),
+                scheduler,
+                new SharedResultQuota(1 << 30));
+        closer.register(tree::close);
+        BrokerMetrics metrics = new BrokerMetrics(
+                controller,
+                tree,
+                new RoundCounters(),
+                new AdmissionController(() -> 0),
+                new FreshnessProof(controller, Ticker.systemTicker()),
+                null);
+        closer.register(metrics::close);
+        JsonRoute search = new JsonRoute(Method.POST, "/v1/collections/*/search", "search", _ -> this::writeResponse);
+        RequestDispatcher dispatcher = new RequestDispatcher(
+                List.of(search), new Authenticator((Path) null), new BrowserGuard(true), budget, 1_000, metrics);
+        server = new HttpServer(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, dispatcher, 1_000, () -> false);
+        closer.register(server::close);
+    }
+
+    @AfterEach
+    void stopServer() throws IOException {
+        closer.close();
+    }
+
+    Socket sendText(String text) throws IOException {
+        Socket socket = closer.register(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
+        socket.setSoTimeout(60_000);
+        socket.getOutputStream().write(text.getBytes(UTF_8));
+        return socket;
+    }
+
+    static String readStatus(Socket socket) throws IOException {
+        return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
+    }
+
+    /** Writes the fields of the response to a search. */
+    abstract void writeResponse(JsonGenerator json);
+}

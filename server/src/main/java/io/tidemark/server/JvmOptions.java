@@ -18,6 +18,7 @@ public record JvmOptions(Set<Role> roles, int coreCount, long memoryMebibytes, b
     private static final Pattern HEAP_OPTION =
             Pattern.compile("-Xm[xsn].*|-XX:(Max|Min|Initial)(HeapSize|RAM|RAMPercentage)=.*");
     private static final int SHARED_CORES_PER_EVENT_LOOP = 16;
+    private static final int SHARED_CORES_PER_CARRIER = 8;
     /** Such a node has idle cores for its compilers. */
     private static final int MIN_FULL_INLINING_CORE_COUNT = 8;
     /** A larger heap has no compressed object pointers. */
@@ -90,6 +91,11 @@ public record JvmOptions(Set<Role> roles, int coreCount, long memoryMebibytes, b
     private void addThreadOptions(List<String> options) {
         if (isMachineShared) {
             options.add("-XX:ActiveProcessorCount=" + computeProcessorCount());
+        }
+        // A second carrier thread costs a small broker a tenth more CPU time. See journal/request-path.md.
+        if (isMachineShared && roles.equals(Set.of(Role.BROKER))) {
+            options.add(
+                    "-Djdk.virtualThreadScheduler.parallelism=" + Math.ceilDiv(coreCount, SHARED_CORES_PER_CARRIER));
         }
         // A pause lasts until every collector thread has been scheduled.
         int collectorThreadCount = isMachineShared ? 2 : Math.clamp(coreCount / 2, 2, 8);

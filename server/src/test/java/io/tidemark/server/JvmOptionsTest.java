@@ -32,6 +32,17 @@ final class JvmOptionsTest {
     }
 
     @Test
+    void limitsCarrierThreadsOnlyForABrokerOnSharedCores() {
+        String limit = "-Djdk.virtualThreadScheduler.parallelism=1";
+        assertThat(new JvmOptions(Set.of(Role.BROKER), 8, 32_000, true).listOptions(List.of()))
+                .contains(limit);
+        assertThat(new JvmOptions(Set.of(Role.BROKER), 8, 32_000, false).listOptions(List.of()))
+                .doesNotContain(limit);
+        assertThat(new JvmOptions(READER, 8, 32_000, true).listOptions(List.of()))
+                .doesNotContain(limit);
+    }
+
+    @Test
     void dividesASharedMachine() {
         assertThat(new JvmOptions(READER, 8, 32_000, true).listOptions(List.of()))
                 .contains("-Xmx1600m", "-XX:ActiveProcessorCount=4");

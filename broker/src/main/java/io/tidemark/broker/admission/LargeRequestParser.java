@@ -28,6 +28,7 @@ public final class LargeRequestParser {
 
     private static final int MIN_TEXT_BYTES = 4 << 10;
     private static final int MIN_PAGE_BYTES = 16 << 10;
+    private static final int MIN_FACET_BYTES = 64 << 10;
 
     // The longest waits of a body for its collection's turn.
     private static final long MAX_READ_WAIT_NANOS = Duration.ofMillis(2_500).toNanos();
@@ -52,6 +53,8 @@ public final class LargeRequestParser {
 
     /** Separate from the other permits, because a patch waits for one while it may hold a permit for large responses. */
     private static final CollectionSemaphores<String> PATCH_PERMITS = new CollectionSemaphores<>(THREAD_COUNT);
+
+    private static final CollectionSemaphores<String> FACET_PERMITS = new CollectionSemaphores<>(2 * THREAD_COUNT);
 
     private LargeRequestParser() {}
 
@@ -95,6 +98,11 @@ public final class LargeRequestParser {
     /** As {@link #analyzePage}, for the size of a large document after its patch. */
     public static <T> T measurePatch(String collectionName, Deadline deadline, Supplier<T> measurement) {
         return runTask(PATCH_PERMITS, collectionName, deadline, measurement);
+    }
+
+    /** As {@link #analyzePage}, for merging or ranking serialized facets of {@code sizeBytes}. */
+    public static <T> T processFacets(String collectionName, long sizeBytes, Deadline deadline, Supplier<T> task) {
+        return sizeBytes < MIN_FACET_BYTES ? task.get() : runTask(FACET_PERMITS, collectionName, deadline, task);
     }
 
     private static <T> T runParser(String collectionName, long waitNanos, Deadline deadline, Supplier<T> parser) {

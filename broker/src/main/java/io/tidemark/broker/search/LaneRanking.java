@@ -166,7 +166,7 @@ final class LaneRanking {
         return new Result(
                 hits,
                 statistics,
-                aggregation.selectCounts(response.getHits()),
+                read.processFacets(List.of(response), () -> aggregation.selectCounts(response.getHits())),
                 response.getFieldTypesList(),
                 omitsMatches);
     }

@@ -45,7 +45,7 @@ final class PendingQuery {
 
     /** Blocks for the merged result of all partitions, at most until the read's deadline, and throws its failure. */
     ReaderResponse awaitResult() {
-        ReaderResponse result = ResultMerger.mergeResults(parts.join());
+        ReaderResponse result = mergeParts(parts.join());
         read.getStageListener().recordDuration(getStage(), arrivalNanos - startNanos);
         if (hasFailed(result, ErrorCode.PAYLOAD_TOO_LARGE)) {
             result = awaitLargeResult();
@@ -62,6 +62,12 @@ final class PendingQuery {
                     result.getFailure().getMessage()));
         }
         return result;
+    }
+
+    private ReaderResponse mergeParts(List<ReaderResponse> results) {
+        return results.size() == 1
+                ? results.getFirst()
+                : read.processFacets(results, () -> ResultMerger.mergeResults(results));
     }
 
     private Stage getStage() {
@@ -93,8 +99,7 @@ final class PendingQuery {
                 .setHasMemoryPermit(true)
                 .build();
         while (true) {
-            ReaderResponse result =
-                    ResultMerger.mergeResults(submitQuery(unlimited).join());
+            ReaderResponse result = mergeParts(submitQuery(unlimited).join());
             // One large response congests a reader's stream, so the next one waits for its turn.
             if (!hasFailed(result, ErrorCode.OVERLOADED)
                     || read.getDeadline().getRemainingNanos() <= CONGESTION_BACKOFF_NANOS) {

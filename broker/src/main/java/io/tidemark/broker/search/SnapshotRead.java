@@ -25,6 +25,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** An admitted read of one collection at one snapshot. Closing it releases its permits. Confined to one thread. */
 final class SnapshotRead implements AutoCloseable {
@@ -137,6 +138,17 @@ final class SnapshotRead implements AutoCloseable {
         resultReservations.forEach(ResultReservation::releaseBytes);
         resultReservations.clear();
         startedQueries.clear();
+    }
+
+    /** Runs {@code task}, which reads the facets of {@code responses}, on a thread that suits their size. */
+    <T> T processFacets(List<ReaderResponse> responses, Supplier<T> task) {
+        long sizeBytes = 0;
+        for (ReaderResponse response : responses) {
+            for (ByteString facet : response.getHits().getFacetsList()) {
+                sizeBytes += facet.size();
+            }
+        }
+        return LargeRequestParser.processFacets(collection.getName(), sizeBytes, deadline, task);
     }
 
     SearchRequest bindRequest(SearchRequest request) {

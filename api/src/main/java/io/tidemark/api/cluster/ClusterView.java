@@ -52,6 +52,11 @@ public interface ClusterView {
     /** On a node that is neither a broker nor an indexer, only the manifests of assigned partitions are current. */
     PartitionManifest getManifest(int partition);
 
+    /** Returns false only if no manifest has a damage record. */
+    default boolean mayHaveDamage() {
+        return true;
+    }
+
     /** Returns the oldest readable snapshot. A version whose end timestamp is at or below it may be discarded. */
     long getGcHorizonTs();
 

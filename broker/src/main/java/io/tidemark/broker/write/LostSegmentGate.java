@@ -12,6 +12,9 @@ final class LostSegmentGate {
     private LostSegmentGate() {}
 
     static void checkCollection(Collection collection, ClusterView view) {
+        if (!view.mayHaveDamage()) {
+            return;
+        }
         for (int partition : Partitioning.listPartitions(collection, view.getPartitionCount())) {
             for (DamagedSegment segment : DamagedSegment.listSegments(view.getManifest(partition))) {
                 if (segment.isLost() && !segment.isHistory() && segment.mayHaveCollection(collection)) {

@@ -45,6 +45,7 @@ final class LocalView implements ClusterView {
     private final Map<Long, Long> droppedTsById = new ConcurrentHashMap<>();
     private final Map<Long, List<Long>> publishedTimestampsById = new ConcurrentHashMap<>();
     private final Map<Integer, PartitionManifest> manifests = new ConcurrentHashMap<>();
+    private final Set<Integer> damagedPartitions = ConcurrentHashMap.newKeySet();
     private long dropsExpiredTs;
     private boolean knowsLostWrites;
     private volatile long gcHorizonTs;
@@ -154,7 +155,13 @@ final class LocalView implements ClusterView {
         difference
                 .getSegmentsList()
                 .forEach(segment -> manifest.addSegments(knownSegments.getOrDefault(segment.getName(), segment)));
+        if (difference.getDamageCount() > 0) {
+            damagedPartitions.add(difference.getPartition());
+        }
         manifests.put(difference.getPartition(), manifest.build());
+        if (difference.getDamageCount() == 0) {
+            damagedPartitions.remove(difference.getPartition());
+        }
     }
 
     private void updateCatalog(ViewUpdate update) {
@@ -288,6 +295,11 @@ final class LocalView implements ClusterView {
     public PartitionManifest getManifest(int partition) {
         return Objects.requireNonNull(
                 manifests.get(partition), () -> "Partition " + partition + " is not assigned to this node");
+    }
+
+    @Override
+    public boolean mayHaveDamage() {
+        return !damagedPartitions.isEmpty();
     }
 
     @Override

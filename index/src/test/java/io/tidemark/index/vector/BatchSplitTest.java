@@ -25,11 +25,13 @@ final class BatchSplitTest {
     private static final int QUERY_COUNT = 78;
 
     private static final class ParallelRunner implements TaskRunner {
+        static final int THREAD_COUNT = 8;
+
         final List<Integer> taskCounts = new ArrayList<>();
 
         @Override
         public int getThreadCount() {
-            return 8;
+            return THREAD_COUNT;
         }
 
         @Override
@@ -61,6 +63,30 @@ final class BatchSplitTest {
         assertThat(searchSplitBatch(queries, Integer.MAX_VALUE).subList(0, 3))
                 .as("task counts of the set-up, the scan and the scoring")
                 .allMatch(taskCount -> taskCount > 1);
+    }
+
+    @Test
+    void batchSplitByPartitionEqualsSingleQueries() {
+        Random random = new Random(3);
+        List<PartitionSources<VectorIndex>> layout = new ArrayList<>();
+        for (int partition = 0; partition < 20; partition++) {
+            // The last partition is large enough to be split by rows.
+            List<TestDocument> documents = IntStream.range(
+                            100 * partition, partition < 19 ? 100 * partition + 100 : 3000)
+                    .mapToObj(number -> new TestDocument(
+                            1,
+                            number,
+                            RandomRecords.createRandomRecord(VectorSpace.EMBEDDING, random),
+                            number % 100,
+                            1,
+                            Long.MAX_VALUE))
+                    .toList();
+            layout.add(new PartitionSources<>(List.of(VectorSources.createSource(documents, true))));
+        }
+
+        assertThat(searchSplitBatch(createQueries(layout, 1, VectorSpace.EMBEDDING, random), Integer.MAX_VALUE))
+                .as("task counts, of which the small partitions have one for each thread")
+                .contains(ParallelRunner.THREAD_COUNT);
     }
 
     @Test

@@ -10,19 +10,19 @@ import io.tidemark.index.vector.store.TableFinder;
 import io.tidemark.index.work.TaskRunner;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * Runs the queries of a batch in <em>stages</em> of one or more partitions. A stage alternates between scoring, which is split over threads
- * by query, and scanning, which is split by rows.
+ * Runs the queries of a batch. A partition's search alternates between scoring and scanning. In large partitions, the scoring is split over
+ * threads by query, and the scanning by rows. A small partition stays on one thread, and so in one cache.
  */
 public final class BatchSearch {
-    /** With several threads, a stage takes partitions until it has this many visits. One thread keeps each partition in its cache instead. */
-    private static final int STAGE_VISIT_COUNT = 1024;
-
     private static final int TASKS_PER_THREAD = 4;
 
     /** A task that scores fewer rows would not repay waking a thread. */
@@ -31,10 +31,19 @@ public final class BatchSearch {
     private final int minListDocumentCount;
     private final TaskRunner runner;
     private final List<QuerySearch> queries = new ArrayList<>();
+    private final Queue<QuerySearch> forks = new ConcurrentLinkedQueue<>();
     /** By the rows of a partition's largest source, which identify the partition at most snapshots. */
     private final Map<Rows, Partition> partitions = new LinkedHashMap<>();
 
-    private record Partition(List<Visit> visits, Map<PartitionView.Scope, PartitionView> views) {}
+    private record Partition(List<Visit> visits, Map<PartitionView.Scope, PartitionView> views) {
+        long estimateCost() {
+            long rowCount = 0;
+            for (Visit visit : visits) {
+                rowCount += visit.partition().estimateCost(visit.query().isExact);
+            }
+            return rowCount;
+        }
+    }
 
     /** @param minListDocumentCount a partition with this many of the collection's live documents uses lists */
     public BatchSearch(int minListDocumentCount, TaskRunner runner) {
@@ -69,54 +78,88 @@ public final class BatchSearch {
     /** Returns the hits of each added query, in order. */
     public List<Hits> searchHits() {
         try {
-            List<List<ScoringTask>> stages = planStages();
-            stages.forEach(this::findLeadingRows);
-            for (List<ScoringTask> stage : stages) {
-                stage.removeIf(task -> !task.needsDeepSearch());
-                if (!stage.isEmpty()) {
-                    runner.runTasks(stage.size(), index -> stage.get(index).runDeepSearches());
-                }
-            }
+            searchPartitions();
             return readHits();
         } finally {
-            for (QuerySearch query : queries) {
-                if (query.group != null && query.lane == 0) {
-                    query.group.releaseTables();
-                }
-            }
+            queries.forEach(QuerySearch::releaseGroup);
+            forks.forEach(QuerySearch::releaseGroup);
             // A head can replace its table, whose memory is read by address.
             Reference.reachabilityFence(partitions);
         }
     }
 
-    private List<List<ScoringTask>> planStages() {
-        int minVisitCount = runner.getThreadCount() == 1 ? 1 : STAGE_VISIT_COUNT;
-        List<List<ScoringTask>> stages = new ArrayList<>();
-        List<Visit> visits = new ArrayList<>();
-        int remainingCount = partitions.size();
+    private void searchPartitions() {
+        long totalCost = 0;
         for (Partition partition : partitions.values()) {
-            visits.addAll(partition.visits());
-            if (--remainingCount == 0 || visits.size() >= minVisitCount) {
-                stages.add(splitByQuery(visits));
-                visits.clear();
+            totalCost += partition.estimateCost();
+        }
+        int threadCount = runner.getThreadCount();
+        long maxSmallCost = threadCount == 1 ? totalCost : totalCost / threadCount / 2;
+        List<Visit> largeVisits = new ArrayList<>();
+        Queue<Partition> smallPartitions = new ConcurrentLinkedQueue<>();
+        long smallCost = 0;
+        for (Partition partition : partitions.values()) {
+            long cost = partition.estimateCost();
+            if (cost > maxSmallCost) {
+                largeVisits.addAll(partition.visits());
+            } else {
+                smallPartitions.add(partition);
+                smallCost += cost;
             }
         }
-        return stages;
+        List<ScoringTask> largeTasks = largeVisits.isEmpty()
+                ? List.of()
+                : searchLargePartitions(largeVisits, countTasks(totalCost - smallCost));
+        List<ScoringTask> smallTasks = smallPartitions.isEmpty()
+                ? List.of()
+                : searchSmallPartitions(smallPartitions, Math.min(threadCount, countTasks(smallCost)));
+        runDeepSearches(largeTasks);
+        runDeepSearches(smallTasks);
     }
 
-    private List<ScoringTask> splitByQuery(List<Visit> visits) {
-        long rowCount = 0;
+    private List<ScoringTask> searchLargePartitions(List<Visit> visits, int taskCount) {
+        List<ScoringTask> tasks = createTasks(taskCount);
         for (Visit visit : visits) {
-            rowCount += visit.partition().estimateScoredCount(visit.query().isExact);
+            tasks.get(visit.queryIndex() % taskCount).addVisit(visit);
         }
-        List<ScoringTask> tasks = new ArrayList<>();
-        for (int count = countTasks(rowCount); count > 0; count--) {
-            tasks.add(new ScoringTask());
-        }
-        for (Visit visit : visits) {
-            tasks.get(visit.queryIndex() % tasks.size()).addVisit(visit);
-        }
+        findLeadingRows(tasks, runner);
         return tasks;
+    }
+
+    /** Each task takes one partition after another. All but the first use forks of the queries. */
+    private List<ScoringTask> searchSmallPartitions(Queue<Partition> remaining, int taskCount) {
+        List<ScoringTask> tasks = createTasks(taskCount);
+        runner.runTasks(taskCount, taskIndex -> {
+            ScoringTask task = tasks.get(taskIndex);
+            QuerySearch[] taskQueries =
+                    taskIndex == 0 ? queries.toArray(QuerySearch[]::new) : new QuerySearch[queries.size()];
+            for (Partition partition = remaining.poll(); partition != null; partition = remaining.poll()) {
+                for (Visit visit : partition.visits()) {
+                    int index = visit.queryIndex();
+                    if (taskQueries[index] == null) {
+                        taskQueries[index] = visit.query().createFork();
+                        forks.add(taskQueries[index]);
+                    }
+                    task.addVisit(new Visit(index, taskQueries[index], visit.partition()));
+                }
+                findLeadingRows(List.of(task), TaskRunner.SERIAL);
+            }
+        });
+        return tasks;
+    }
+
+    private void runDeepSearches(List<ScoringTask> tasks) {
+        List<ScoringTask> required = new ArrayList<>(tasks);
+        required.removeIf(task -> !task.needsDeepSearch());
+        if (!required.isEmpty()) {
+            runner.runTasks(required.size(), index -> required.get(index).runDeepSearches());
+        }
+    }
+
+    private static List<ScoringTask> createTasks(int taskCount) {
+        ScoringTask[] tasks = new ScoringTask[taskCount];
+        Arrays.setAll(tasks, _ -> new ScoringTask());
+        return List.of(tasks);
     }
 
     private int countTasks(long rowCount) {
@@ -125,8 +168,8 @@ public final class BatchSearch {
         return Math.clamp(rowCount / MIN_TASK_ROW_COUNT, 1, maxCount);
     }
 
-    private void findLeadingRows(List<ScoringTask> stage) {
-        List<ScoringTask> unfinished = new ArrayList<>(stage);
+    private static void findLeadingRows(List<ScoringTask> tasks, TaskRunner runner) {
+        List<ScoringTask> unfinished = new ArrayList<>(tasks);
         while (!unfinished.isEmpty()) {
             runner.runTasks(unfinished.size(), index -> unfinished.get(index).advanceSearches());
             unfinished.removeIf(ScoringTask::hasAllLeadingRows);

@@ -12,7 +12,8 @@ final class DeepSearch implements LevelCollector.RowConsumer {
     /** Affects only how a filter is applied. */
     private static final int EXPECTED_CANDIDATE_COUNT = 10_000;
 
-    private final QuerySearch query;
+    final QuerySearch query;
+
     private final SearchRule rule;
     private final List<SourceMatches> sources;
     private final Region firstBand;

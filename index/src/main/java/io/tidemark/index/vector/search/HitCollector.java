@@ -1,12 +1,13 @@
 package io.tidemark.index.vector.search;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.spi.TopHits;
 
 /**
  * One query's top hits. Offers wait in a buffer while a histogram raises the minimum score, so that most of those which a
- * later offer displaces never enter the heap.
+ * later offer displaces never enter the heap. Thread-safe; a caller must not be within a protected read.
  */
 final class HitCollector {
     private static final int BUCKETS_PER_UNIT = 256;
@@ -14,20 +15,35 @@ final class HitCollector {
     private static final int MIN_PENDING_COUNT = 32;
 
     private final int hitCount;
+
+    @GuardedBy("this")
     private final TopHits topHits;
 
     /** Covers the scores from -1 to 1. */
+    @GuardedBy("this")
     private final int[] bucketCounts = new int[2 * BUCKETS_PER_UNIT + 1];
     /** The bucket of the last hit, or 0 until there are enough hits. */
+    @GuardedBy("this")
     private int lastBucket;
     /** The number of offers above {@link #lastBucket}. */
+    @GuardedBy("this")
     private int higherCount;
 
+    @GuardedBy("this")
     private final float[] pendingScores;
+
+    @GuardedBy("this")
     private final SourceView[] pendingSources;
+
+    @GuardedBy("this")
     private final int[] pendingRows;
+
+    @GuardedBy("this")
     private int pendingCount;
-    private float minimumScore = Float.NEGATIVE_INFINITY;
+
+    private volatile float minimumScore = Float.NEGATIVE_INFINITY;
+
+    @GuardedBy("this")
     private boolean omitsMatches;
 
     HitCollector(VectorRequest request) {
@@ -45,7 +61,7 @@ final class HitCollector {
     }
 
     /** Returns true if no row below {@code score} can become a hit. */
-    boolean isFullAt(float score) {
+    synchronized boolean isFullAt(float score) {
         if (minimumScore < score) {
             drainPendingHits();
         }
@@ -54,7 +70,13 @@ final class HitCollector {
 
     /** The row must be a visible match, and is offered only once. */
     void offerHit(float score, SourceView source, int row) {
-        if (score < minimumScore || topHits.isOnEarlierPage(score, source.rows(), row)) {
+        if (score >= minimumScore) {
+            addHit(score, source, row);
+        }
+    }
+
+    private synchronized void addHit(float score, SourceView source, int row) {
+        if (topHits.isOnEarlierPage(score, source.rows(), row)) {
             return;
         }
         countScore(score);
@@ -70,10 +92,11 @@ final class HitCollector {
     }
 
     /** Records that a visible match is eligible for no page. */
-    void recordOmittedMatch() {
+    synchronized void recordOmittedMatch() {
         omitsMatches = true;
     }
 
+    @GuardedBy("this")
     private void countScore(float score) {
         int bucket = (int) Math.floor(score * BUCKETS_PER_UNIT) + BUCKETS_PER_UNIT;
         bucketCounts[bucket]++;
@@ -86,6 +109,7 @@ final class HitCollector {
         }
     }
 
+    @GuardedBy("this")
     private void removeDisplacedHits() {
         int keptCount = 0;
         for (int i = 0; i < pendingCount; i++) {
@@ -99,6 +123,7 @@ final class HitCollector {
     }
 
     @SuppressWarnings("ReferenceEquality")
+    @GuardedBy("this")
     private void drainPendingHits() {
         int rejected = -1;
         for (int i = 0; i < pendingCount; i++) {
@@ -124,7 +149,7 @@ final class HitCollector {
         return 16L * hitCount;
     }
 
-    Hits toHits() {
+    synchronized Hits toHits() {
         drainPendingHits();
         Hits hits = topHits.toHits();
         // Only a search that does not fill its page visits every row, so that all replicas agree on the flag.

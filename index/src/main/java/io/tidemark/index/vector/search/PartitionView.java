@@ -63,10 +63,10 @@ final class PartitionView {
         return sources.equals(otherSources);
     }
 
-    /** Estimates a query's work outside the scans, in consecutive scored rows. It affects only the number of tasks. */
-    long estimateScoredCount(boolean isExact) {
+    /** Estimates a query's time, in consecutive scored rows. It affects only the number of tasks. */
+    long estimateCost(boolean isExact) {
         double documentCount = rule.getDocumentCount();
-        return (long) (isExact || rule.isExact() ? documentCount : 8 * Math.sqrt(documentCount));
+        return (long) (isExact || rule.isExact() ? documentCount : 8 * Math.sqrt(documentCount) + documentCount / 100);
     }
 
     /** Returns the sources that can have a match. */

@@ -10,7 +10,7 @@ import io.tidemark.index.vector.code.VectorSpace;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What the searches of all partitions share for one query. */
+/** What the searches of all partitions share for one query. One thread uses it at a time. */
 final class QuerySearch {
     final VectorSpace space;
     final boolean isExact;
@@ -27,6 +27,7 @@ final class QuerySearch {
 
     int lane;
 
+    private final VectorRequest request;
     private final byte[] record;
     private final ExactScorer scorer;
 
@@ -36,6 +37,12 @@ final class QuerySearch {
     private @Nullable ListScores listScores;
 
     QuerySearch(VectorRequest request) {
+        this(request, new HitCollector(request));
+    }
+
+    private QuerySearch(VectorRequest request, HitCollector hits) {
+        this.request = request;
+        this.hits = hits;
         ByteString floats = request.getFloatVector();
         record = floats.isEmpty() ? request.getVector().toByteArray() : VectorSpace.createClientRecord(floats);
         space = new VectorSpace(floats.size() / Float.BYTES);
@@ -44,8 +51,19 @@ final class QuerySearch {
         filter = request.hasFilter() ? CompiledFilter.compileFilter(request.getFilter()) : null;
         candidateIds = ImmutableSortedSet.copyOf(
                 ByteString.unsignedLexicographicalComparator(), request.getCandidateIdsList());
-        hits = new HitCollector(request);
         predictor = new ScanPredictor(space);
+    }
+
+    /** Returns this query for another thread. Only the hits are shared. */
+    QuerySearch createFork() {
+        return new QuerySearch(request, hits);
+    }
+
+    /** Call it once, after the batch's last scan. */
+    void releaseGroup() {
+        if (group != null && lane == 0) {
+            group.releaseTables();
+        }
     }
 
     /** A zero vector matches nothing. */

@@ -2,7 +2,9 @@ package io.tidemark.index.vector.search;
 
 import io.tidemark.index.work.TaskRunner;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** All work of some queries in some partitions, except for the scans that they share with the rest of their batch. */
 final class ScoringTask {
@@ -73,9 +75,21 @@ final class ScoringTask {
         return !deepSearches.isEmpty();
     }
 
+    /** Searches run together until a query repeats, so that each starts from the hits of its query's earlier partitions. */
     void runDeepSearches() {
         List<CodeScan> scans = new ArrayList<>();
-        deepSearches.forEach(search -> scans.addAll(search.startScan()));
+        Set<QuerySearch> startedQueries = new HashSet<>();
+        for (DeepSearch search : deepSearches) {
+            if (startedQueries.contains(search.query)) {
+                ScanScheduler.runScans(scans, TaskRunner.SERIAL);
+                scans.clear();
+                startedQueries.clear();
+            }
+            if (search.isRequired()) {
+                startedQueries.add(search.query);
+                scans.addAll(search.startScan());
+            }
+        }
         ScanScheduler.runScans(scans, TaskRunner.SERIAL);
     }
 }

@@ -56,7 +56,7 @@ class BulkLoadTest {
                         "--set=snapshot_retention=2s",
                         "--set=log_retention=2s"));
         client = TestClients.createRetryingClient(cluster.getBrokers());
-        loadWithAbsentWorker = startCommand("bench scale load", "--bulk --documents=3000 --client-count=2");
+        loadWithAbsentWorker = startCommand("bench scale load", "--bulk --documents=15000 --client-count=2");
     }
 
     @AfterAll
@@ -145,13 +145,29 @@ class BulkLoadTest {
     }
 
     @Test
-    void workerGeneratesTheRowsOfAnAbsentOne() {
+    void loadOutlastsAnAbsentWorkerAndIsRecoveredByAnotherLoad() {
         assertThat(loadWithAbsentWorker)
                 .succeedsWithin(TIMEOUT)
                 .extracting(CommandResult::requireSuccess)
                 .asString()
-                .contains("Loaded 3000 documents");
-        assertThat(client.getCollection("tickets").documentCount()).isEqualTo(3000);
+                .contains("Loaded 15000 documents");
+        assertThat(client.getCollection("tickets").documentCount()).isEqualTo(15_000);
+
+        Path backup = directory.resolve("backup");
+        runCommand(
+                        "backup",
+                        "--to=" + backup + " --object-store="
+                                + cluster.getDirectory().resolve("objects"))
+                .requireSuccess();
+        runCommand("recover", "--collection=tickets --as=restored --object-store=" + backup)
+                .requireSuccess();
+        assertSameContent(client, "restored", "tickets", SearchRequest.of("the time"));
+        assertThat(CollectionContent.scanCollection(client, "restored")
+                        .documents()
+                        .get("t-0")
+                        .commitTs())
+                .as("the commit_ts of a bulk-loaded row")
+                .isEqualTo(client.getCollection("restored").createdTs());
     }
 
     private static Path writeRows(String name, int rowCount, Random random) throws IOException {

@@ -68,7 +68,7 @@ final class LoadCommand implements Callable<Integer> {
     @Option(
             names = "--load-id",
             paramLabel = "TEXT",
-            description = "With --bulk: change it to replace a loaded collection.")
+            description = "With --bulk: the same for all clients, and new for each load.")
     private String loadId = "scale";
 
     @Mixin

@@ -23,6 +23,7 @@ import org.apache.lucene.util.IOConsumer;
 /** One worker's files. It reads several at once, and a plain file of JSON lines in several ranges. */
 public final class FileInput implements LoadInput {
     private static final long RANGE_BYTES = 8 << 20;
+    private static final int GZIP_RATIO = 4;
 
     /** A row's sequence is its part's index, followed by this many bits of its index in the part. */
     private static final int ROW_INDEX_BITS = 38;
@@ -31,6 +32,7 @@ public final class FileInput implements LoadInput {
     private final DocumentReader reader;
     private final CollectionImport.Options options;
     private final long fingerprint;
+    private long sizeBytes;
 
     public FileInput(List<ImportInput> files, DocumentReader reader, CollectionImport.Options options)
             throws IOException {
@@ -39,8 +41,9 @@ public final class FileInput implements LoadInput {
         this.options = options;
         Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
         for (ImportInput file : files) {
-            hasher.putUnencodedChars(file.getName())
-                    .putLong(file.isRegularFile() ? Files.size(Path.of(file.getName())) : 0);
+            long fileBytes = file.isRegularFile() ? Files.size(Path.of(file.getName())) : 0;
+            hasher.putUnencodedChars(file.getName()).putLong(fileBytes);
+            sizeBytes += fileBytes * (file.getName().endsWith(".gz") ? GZIP_RATIO : 1);
         }
         fingerprint = hasher.hash().asLong();
     }
@@ -73,6 +76,11 @@ public final class FileInput implements LoadInput {
     @Override
     public long getFingerprint() {
         return fingerprint;
+    }
+
+    @Override
+    public long estimateSizeBytes() {
+        return sizeBytes;
     }
 
     @Override

@@ -13,6 +13,11 @@ public interface LoadInput {
         return 0;
     }
 
+    /** Returns about the size of all rows, or 0 if it is unknown. A single worker keeps them on its disk if they fit. */
+    default long estimateSizeBytes() {
+        return 0;
+    }
+
     /** Returns true if {@link #readRows} accepts the index of any worker, so that a lost one needs no restart. */
     default boolean canReadAllInputs() {
         return false;

@@ -67,7 +67,7 @@ final class LoadWorker implements Closeable {
             Thread.ofPlatform().daemon().name("load-task-", 0).factory());
     private final Map<TaskId, Task> tasks = new HashMap<>();
 
-    /** The objects of segments that no heartbeat has reported, which the controller therefore never attaches. */
+    /** The objects that no heartbeat has reported, which the controller therefore never attaches. */
     private final Set<String> unreportedKeys = ConcurrentHashMap.newKeySet();
 
     private final Semaphore finishedTasks = new Semaphore(0);
@@ -196,9 +196,19 @@ final class LoadWorker implements Closeable {
         return Math.clamp((long) (Files.getFileStore(directory).getUsableSpace() / buildBytes), 1, shareCount);
     }
 
+    /** Read-only credentials would otherwise fail the load only at its end. */
+    private void checkStoreWritable() throws IOException {
+        String key = ObjectKeys.createShuffleKey(status.getAttemptId(), request.workerCount(), workerId, 0);
+        unreportedKeys.add(key);
+        getStore().putObjects(Map.of(key, Files.write(directory.resolve(key), new byte[1])));
+    }
+
     private void startOwnedTasks() throws IOException {
         if (exchange == null) {
+            checkStoreWritable();
             exchange = request.workerCount() == 1
+                            && 2 * input.estimateSizeBytes()
+                                    < Files.getFileStore(directory).getUsableSpace()
                     ? new LocalChunkExchange(directory, status.getCollection().getPartitionCount())
                     : new StoreChunkExchange(getStore(), loader.transfers, directory, status.getAttemptId(), workerId);
         }

@@ -90,7 +90,8 @@ final class LoadedSegmentBuilder {
         if (inputs.stream().allMatch(part -> part.getName().equals(name))) {
             return inputs;
         }
-        List<SegmentInfo> merged = writer.mergeSegments(name, new MergePolicy.Merge(inputs, true), Retention.KEEP_ALL);
+        List<SegmentInfo> merged = writer.mergeSegments(
+                name, new MergePolicy.Merge(inputs, true), Retention.KEEP_ALL, new MergeThreads(pool.getThreadCount()));
         for (SegmentInfo part : inputs) {
             SegmentFiles.deleteFiles(directory, part);
         }

@@ -21,7 +21,7 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.Inflater;
 
 /**
- * The exchange of a load with several workers, through the object store. Each buffer becomes one object of deflated chunks,
+ * The exchange through the object store. Each buffer becomes one object of deflated chunks,
  * from which a builder reads its range. The object with sequence 0 is the input's index: {@link #ENTRY_BYTES} for each chunk,
  * and a checksum.
  */

@@ -125,6 +125,9 @@ public record AttributeColumn(String name, @Nullable Type type) {
     }
 
     private long parseInteger(JsonNode value) {
+        if (value.isInt() || value.isLong()) {
+            return value.longValue();
+        }
         String text = value.asString().strip();
         String expected =
                 "a 64-bit integer without separators; pass --attribute " + name + ":string to keep it as text";

@@ -59,7 +59,12 @@ public record ColumnMapping(
     }
 
     static boolean containsColumn(Collection<String> names, String name) {
-        return names.stream().anyMatch(name::equalsIgnoreCase);
+        for (String candidate : names) {
+            if (candidate.equalsIgnoreCase(name)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     static boolean isAttributeObject(String name, JsonNode value) {

@@ -1,93 +1,21 @@
 package io.tidemark.cli.recovery;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.tidemark.cli.importer.BatchWriter;
-import io.tidemark.cli.importer.CollectionImport;
-import io.tidemark.cli.importer.ImportCounts;
-import io.tidemark.cli.importer.Operation;
-import io.tidemark.cli.importer.StoredCollection;
-import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.Document;
-import io.tidemark.client.HiddenCollection;
-import io.tidemark.client.TidemarkClient;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 
-/**
- * Fills a hidden collection with one operation for each id. {@link #close} drops the collection unless it is published.
- */
-final class CollectionBuilder implements Closeable {
-    private static final int BATCH_ROW_COUNT = 1000;
-    private static final int CONCURRENT_BATCH_COUNT = 4;
+/** Fills a hidden collection with one operation for each id. {@link #close} drops the collection unless it is published. */
+interface CollectionBuilder extends Closeable {
+    void addDocument(Document document) throws IOException;
 
-    private final TidemarkClient client;
-    private final String name;
-    private final HiddenCollection hidden;
-    private final BatchWriter writer;
-    private final CollectionImport target;
-    private final List<String> errors = new ArrayList<>();
-    private long rowCount;
-    private long documentCount;
+    void addDelete(String id, long version) throws IOException;
 
-    CollectionBuilder(
-            TidemarkClient client, String name, CollectionSettings settings, String origin, ImportCounts counts) {
-        this.client = client;
-        this.name = name;
-        hidden = client.createHiddenCollection(name, settings, origin);
-        // Unlike an import, this needs no fence against an earlier run, whose writes had another hidden name.
-        writer = new BatchWriter(
-                request -> client.write(hidden.getName(), request),
-                () -> {},
-                new StoredCollection.Remote(client, hidden.getName()),
-                Uninterruptibles::sleepUninterruptibly,
-                counts,
-                BATCH_ROW_COUNT,
-                CONCURRENT_BATCH_COUNT);
-        target = new CollectionImport(
-                client,
-                new CollectionImport.Options(hidden.getName(), settings, List.of(), false, null),
-                writer,
-                errors::add);
-    }
+    long getRowCount();
 
-    void addDocument(Document document) {
-        documentCount++;
-        target.addOperation(new Operation(document, false, name, ++rowCount));
-    }
-
-    void addDelete(String id, long version) {
-        target.addOperation(new Operation(new Document(id, "").withVersion(version), true, name, ++rowCount));
-    }
-
-    long getRowCount() {
-        return rowCount;
-    }
-
-    void flushRows() {
-        writer.flushBatches();
-    }
+    void flushRows() throws IOException;
 
     /** Waits until both lanes serve all flushed rows, and throws unless the collection has every document. */
-    void verifyRows() throws IOException {
-        if (!target.finishImport()) {
-            throw new IOException(String.join("; ", errors));
-        }
-        long storedCount = client.getCollection(hidden.getName()).documentCount();
-        if (storedCount != documentCount) {
-            throw new IOException("The copy of '" + name + "' has " + storedCount + " documents, but " + documentCount
-                    + " were written");
-        }
-    }
+    void verifyRows() throws IOException;
 
-    void publishCollection(boolean replaces) {
-        var _ = replaces ? hidden.publishOrReplace() : hidden.publish();
-    }
-
-    @Override
-    public void close() {
-        target.close();
-        hidden.close();
-    }
+    void publishCollection(boolean replaces) throws IOException;
 }

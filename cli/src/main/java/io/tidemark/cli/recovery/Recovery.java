@@ -4,7 +4,10 @@ import com.google.common.base.Joiner;
 import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.cli.backup.ParallelTasks;
+import io.tidemark.cli.bulk.BulkLoader;
+import io.tidemark.cli.bulk.LoadRequest;
 import io.tidemark.cli.bulk.StoredFormats;
 import io.tidemark.cli.exporter.ExportLine;
 import io.tidemark.cli.importer.CollectionImport;
@@ -15,6 +18,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.storage.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,7 +36,11 @@ public final class Recovery implements Closeable {
     /** A small collection's time is a few round trips, so many are copied at once. */
     private static final int COLLECTION_THREAD_COUNT = 64;
 
+    /** Smaller collections go through the log, where many share one segment. */
+    private static final long MIN_BULK_BYTES = 4 << 20;
+
     private final TidemarkClient client;
+    private final BulkLoader loader;
     private final RecoveryOptions options;
     private final RecoverySource source;
     private final ImportCounts counts = new ImportCounts();
@@ -54,6 +62,8 @@ public final class Recovery implements Closeable {
         this.results = results;
         this.messages = messages;
         source = new RecoverySource(store, options, messages);
+        loader = new BulkLoader(
+                client, null, options.temporaryDirectory, Runtime.getRuntime().availableProcessors(), messages);
     }
 
     /**
@@ -149,12 +159,38 @@ public final class Recovery implements Closeable {
                 .sorted()
                 .forEach(partition -> report.addFinding(
                         "Lost: what accept-loss of an earlier release removed from partition " + partition));
-        return new CollectionRecovery(
-                client,
-                options,
-                point,
-                () -> new CollectionBuilder(client, name, settings, formatOrigin(point), counts),
-                report);
+        return new CollectionRecovery(client, options, point, () -> createBuilder(point, name, settings), report);
+    }
+
+    private CollectionBuilder createBuilder(RecoveryPoint point, String name, CollectionSettings settings) {
+        long sizeBytes = estimateSizeBytes(point);
+        // A reader cannot install a manifest with a damaged object that it lacks, and so no loaded segment either.
+        if (sizeBytes >= MIN_BULK_BYTES
+                && client.getStatusJson().path("damaged_objects").isEmpty()) {
+            BulkCollectionBuilder builder = new BulkCollectionBuilder(
+                    loader, LoadRequest.forOneWorker(name, settings, options.replaces, formatOrigin(point)), sizeBytes);
+            try {
+                builder.awaitStart();
+                return builder;
+            } catch (IOException failure) {
+                builder.close();
+                messages.accept("Writing '" + name + "' through the log, which is slower: " + failure.getMessage());
+            }
+        }
+        return new LoggedCollectionBuilder(client, name, settings, formatOrigin(point), counts);
+    }
+
+    private long estimateSizeBytes(RecoveryPoint point) {
+        return point.tsByPartition().keySet().stream()
+                .flatMap(partition -> source.getCheckpoint().getManifests(partition).getSegmentsList().stream())
+                .mapToLong(segment -> segment.getFilesList().stream()
+                                .mapToLong(SegmentFile::getSizeBytes)
+                                .sum()
+                        * Collections.frequency(
+                                segment.getSampledCollectionIdsList(),
+                                point.collection().getId())
+                        / Math.max(1, segment.getSampledCollectionIdsCount()))
+                .sum();
     }
 
     private void copyPartition(int partition) throws IOException, InterruptedException {
@@ -201,7 +237,8 @@ public final class Recovery implements Closeable {
     /** Drops the hidden collections of a failed run. After a kill, their leases end instead. */
     @Override
     public void close() throws IOException {
-        try (counts) {
+        try (counts;
+                loader) {
             IOUtils.close(unfinished);
         }
     }

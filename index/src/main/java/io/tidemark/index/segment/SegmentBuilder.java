@@ -8,7 +8,9 @@ import io.tidemark.index.io.NativeLongList;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.stored.Compression;
+import io.tidemark.index.work.TaskRunner;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ final class SegmentBuilder implements AutoCloseable {
     private final boolean isRun;
     private final IndexOutput rowsOutput;
     private final Arena arena;
+    private final TaskRunner runner;
     private final RowsFileWriter rowsWriter;
     private boolean areFilesKept;
 
@@ -37,7 +40,8 @@ final class SegmentBuilder implements AutoCloseable {
             String name,
             List<? extends RowSource> inputs,
             List<IndexComponent<?>> components,
-            boolean isRun)
+            boolean isRun,
+            TaskRunner runner)
             throws IOException {
         this.isRun = isRun;
         this.directory = directory;
@@ -45,7 +49,8 @@ final class SegmentBuilder implements AutoCloseable {
         this.inputs = inputs;
         this.components = components;
         rowsOutput = SegmentFiles.createFile(directory, name, SegmentFiles.ROWS_EXTENSION, RowsSection.FORMAT_VERSION);
-        arena = Arena.ofConfined();
+        this.runner = runner;
+        arena = runner.getThreadCount() == 1 ? Arena.ofConfined() : Arena.ofShared();
         rowsWriter = new RowsFileWriter(inputs, rowsOutput, arena);
     }
 
@@ -78,11 +83,25 @@ final class SegmentBuilder implements AutoCloseable {
                 long row = (2L * sample + 1) * rows.getRowCount() / (2 * COLLECTION_SAMPLE_COUNT);
                 info.addSampledCollectionIds(rows.getCollectionId((int) row));
             }
-            for (IndexComponent<?> component : components) {
-                info.addFiles(writeComponent(component, rows));
-            }
+            info.addAllFiles(writeComponents(rows));
         }
         return info.build();
+    }
+
+    private List<SegmentFile> writeComponents(Rows rows) throws IOException {
+        SegmentFile[] files = new SegmentFile[components.size()];
+        try {
+            runner.runTasks(files.length, index -> {
+                try {
+                    files[index] = writeComponent(components.get(index), rows);
+                } catch (IOException failure) {
+                    throw new UncheckedIOException(failure);
+                }
+            });
+        } catch (UncheckedIOException failure) {
+            throw failure.getCause();
+        }
+        return List.of(files);
     }
 
     private <I> SegmentFile writeComponent(IndexComponent<I> component, Rows rows) throws IOException {
@@ -98,7 +117,7 @@ final class SegmentBuilder implements AutoCloseable {
             if (isRun) {
                 component.writeRun(rows, componentInputs, output);
             } else {
-                component.writeSegment(rows, componentInputs, output);
+                component.writeSegment(rows, componentInputs, output, runner);
             }
             return SegmentFiles.finishFile(output, extension, component.getFormatVersion());
         }

@@ -5,6 +5,7 @@ import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.io.ResidentFile;
 import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.index.work.TaskRunner;
 import io.tidemark.platform.BackgroundBudget;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -124,7 +125,7 @@ public final class SegmentWriter {
                     ? afterTs
                     : mergedSegments.getFirst().getAfterTs();
             Job job = new Job(name, sources, mergedAfterTs, throughTs, merge.includesOldest() ? 0 : 1, retention);
-            return sources.isEmpty() ? List.of() : writeSegments(job);
+            return sources.isEmpty() ? List.of() : writeSegments(job, TaskRunner.SERIAL);
         } finally {
             mergedSegments.forEach(Segment::close);
         }
@@ -139,10 +140,16 @@ public final class SegmentWriter {
     /** Merges segments whose files are in the directory; throws {@link CorruptSegmentException} for a damaged input. */
     public List<SegmentInfo> mergeSegments(String name, MergePolicy.Merge merge, Retention retention)
             throws IOException {
+        return mergeSegments(name, merge, retention, TaskRunner.SERIAL);
+    }
+
+    /** @param runner writes the files after the rows file at once; its tasks call it again */
+    public List<SegmentInfo> mergeSegments(String name, MergePolicy.Merge merge, Retention retention, TaskRunner runner)
+            throws IOException {
         List<Segment> inputs = new ArrayList<>();
         try {
             openInputs(merge, inputs);
-            return writeSegments(Job.coverInputs(name, inputs, 0, merge.includesOldest() ? 0 : 1, retention));
+            return writeSegments(Job.coverInputs(name, inputs, 0, merge.includesOldest() ? 0 : 1, retention), runner);
         } finally {
             inputs.forEach(Segment::close);
         }
@@ -165,7 +172,7 @@ public final class SegmentWriter {
             inputs.appendDecodedMutations(mutations);
             Job job = new Job(
                     name, inputs.listSources(), info.getAfterTs(), info.getThroughTs(), operationsPerKey, retention);
-            return job.inputs().isEmpty() ? List.of() : writeSegments(job, isHistory);
+            return job.inputs().isEmpty() ? List.of() : writeSegments(job, isHistory, TaskRunner.SERIAL);
         }
     }
 
@@ -175,7 +182,7 @@ public final class SegmentWriter {
      */
     public List<SegmentInfo> writeRun(
             String name, List<? extends RowSource> inputs, long flushedTs, Retention retention) throws IOException {
-        return writeSegments(Job.coverInputs(name, inputs, flushedTs, ALL_OPERATIONS, retention));
+        return writeSegments(Job.coverInputs(name, inputs, flushedTs, ALL_OPERATIONS, retention), TaskRunner.SERIAL);
     }
 
     /**
@@ -203,16 +210,17 @@ public final class SegmentWriter {
         }
     }
 
-    private List<SegmentInfo> writeSegments(Job job) throws IOException {
-        return writeSegments(job, job.inputs().getFirst().isHistory() || hasSignificantHistory(job));
+    private List<SegmentInfo> writeSegments(Job job, TaskRunner runner) throws IOException {
+        return writeSegments(job, job.inputs().getFirst().isHistory() || hasSignificantHistory(job), runner);
     }
 
-    private List<SegmentInfo> writeSegments(Job job, boolean hasHistory) throws IOException {
+    private List<SegmentInfo> writeSegments(Job job, boolean hasHistory, TaskRunner runner) throws IOException {
         Files.createDirectories(directory);
         try (SegmentBuilder ordinary =
-                        new SegmentBuilder(directory, job.name(), job.inputs(), components, job.isRun());
+                        new SegmentBuilder(directory, job.name(), job.inputs(), components, job.isRun(), runner);
                 SegmentBuilder history = hasHistory
-                        ? new SegmentBuilder(directory, job.name() + "-history", job.inputs(), components, job.isRun())
+                        ? new SegmentBuilder(
+                                directory, job.name() + "-history", job.inputs(), components, job.isRun(), runner)
                         : null) {
             RowsFileWriter liveRows = ordinary.getRowsWriter();
             RowsFileWriter endedRows = history == null ? liveRows : history.getRowsWriter();

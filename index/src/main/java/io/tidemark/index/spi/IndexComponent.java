@@ -2,6 +2,7 @@ package io.tidemark.index.spi;
 
 import io.tidemark.api.proto.Operation;
 import io.tidemark.index.io.NativeIntArray;
+import io.tidemark.index.work.TaskRunner;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -27,6 +28,12 @@ public interface IndexComponent<I> {
      * @param rows the new segment's rows
      */
     void writeSegment(Rows rows, List<Input<I>> inputs, IndexOutput output) throws IOException;
+
+    /** As the overload without {@code runner}, with the same bytes. The arguments are then accessible to all threads. */
+    default void writeSegment(Rows rows, List<Input<I>> inputs, IndexOutput output, TaskRunner runner)
+            throws IOException {
+        writeSegment(rows, inputs, output);
+    }
 
     /** As {@link #writeSegment}, for a run: it is local and short-lived, so its size matters less than its CPU time. */
     default void writeRun(Rows rows, List<Input<I>> inputs, IndexOutput output) throws IOException {

@@ -4,6 +4,7 @@ import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.vector.store.SegmentTables;
 import io.tidemark.index.vector.store.VectorFileWriter;
+import io.tidemark.index.work.TaskRunner;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -39,7 +40,13 @@ public final class VectorComponent implements IndexComponent<VectorIndex> {
 
     @Override
     public void writeSegment(Rows rows, List<Input<VectorIndex>> inputs, IndexOutput output) throws IOException {
-        VectorFileWriter.writeBody(rows, inputs, minListRowCount, output);
+        writeSegment(rows, inputs, output, TaskRunner.SERIAL);
+    }
+
+    @Override
+    public void writeSegment(Rows rows, List<Input<VectorIndex>> inputs, IndexOutput output, TaskRunner runner)
+            throws IOException {
+        VectorFileWriter.writeBody(rows, inputs, minListRowCount, output, runner);
     }
 
     @Override

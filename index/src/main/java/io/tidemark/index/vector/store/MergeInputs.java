@@ -56,10 +56,11 @@ final class MergeInputs {
         getTable(row).readRecord(inputRows.get(row), destination, destinationOffset);
     }
 
+    /** Thread-safe. */
     int findList(int row) {
-        singleValue[0] = inputRows.get(row);
-        getTable(row).convertToLists(singleValue, 1);
-        return singleValue[0];
+        int[] value = {inputRows.get(row)};
+        getTable(row).convertToLists(value, 1);
+        return value[0];
     }
 
     /** Returns the row's slot in its input table. */

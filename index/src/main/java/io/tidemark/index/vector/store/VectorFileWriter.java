@@ -8,6 +8,7 @@ import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.vector.code.VectorSpace;
+import io.tidemark.index.work.TaskRunner;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ import org.apache.lucene.store.IndexOutput;
  * collections share one, so that a small collection costs no padding.
  */
 public final class VectorFileWriter {
+    private static final int LIST_TASK_ROW_COUNT = 1 << 16;
+
     private final MergeInputs inputs;
     private final IndexOutput output;
 
@@ -37,7 +40,11 @@ public final class VectorFileWriter {
 
     /** @param minListRowCount a collection with at least this many rows is written in list order */
     public static void writeBody(
-            Rows rows, List<? extends Input<? extends TableFinder>> inputs, int minListRowCount, IndexOutput output)
+            Rows rows,
+            List<? extends Input<? extends TableFinder>> inputs,
+            int minListRowCount,
+            IndexOutput output,
+            TaskRunner runner)
             throws IOException {
 
         List<TablePlan> plans;
@@ -45,7 +52,7 @@ public final class VectorFileWriter {
             VectorFileWriter writer = new VectorFileWriter(new MergeInputs(rows, inputs, arena), output);
             plans = writer.planTables(rows, minListRowCount);
             for (TablePlan plan : plans) {
-                writer.writeTable(plan, arena);
+                writer.writeTable(plan, arena, runner);
             }
         }
         for (TablePlan plan : plans) {
@@ -72,7 +79,7 @@ public final class VectorFileWriter {
         return plans;
     }
 
-    private void writeTable(TablePlan plan, Arena arena) throws IOException {
+    private void writeTable(TablePlan plan, Arena arena, TaskRunner runner) throws IOException {
         writeRecords(plan);
         output.alignFilePointer(Prefetcher.LINE_BYTES);
 
@@ -82,9 +89,13 @@ public final class VectorFileWriter {
         }
         if (plan.isListOrdered()) {
             NativeIntArray recordLists = new NativeIntArray(plan.rowCount(), arena);
-            for (int record = 0; record < plan.rowCount(); record++) {
-                recordLists.set(record, inputs.findList(plan.startRow() + record));
-            }
+            runner.runTasks(Math.ceilDiv(plan.rowCount(), LIST_TASK_ROW_COUNT), task -> {
+                int firstRecord = task * LIST_TASK_ROW_COUNT;
+                int endRecord = firstRecord + Math.min(LIST_TASK_ROW_COUNT, plan.rowCount() - firstRecord);
+                for (int record = firstRecord; record < endRecord; record++) {
+                    recordLists.set(record, inputs.findList(plan.startRow() + record));
+                }
+            });
             NativeIntArray slotRecords = ListOrder.sortRecords(recordLists, arena);
             writeCodes(plan, inputSlots, slotRecords::get);
             ListOrder.writeOrder(recordLists, slotRecords, output);

@@ -1,5 +1,6 @@
 package io.tidemark.indexer;
 
+import io.tidemark.indexer.task.DeferrableWorkShare;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -86,6 +87,7 @@ final class Coordinator {
     private final ExecutorService taskExecutor = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("indexer-task-", 0).factory());
     private final BackgroundBudget budget;
+    private final DeferrableWorkShare workShare;
     private final FlushMonitor monitor;
     private final EditCommitter committer;
     private final FlushSchedule schedule;
@@ -126,6 +128,7 @@ final class Coordinator {
             PartitionRepairer repairer,
             StoreInventory inventory,
             BackgroundBudget budget,
+            DeferrableWorkShare workShare,
             FlushMonitor monitor,
             long maxBufferBytes,
             GarbageCollector garbageCollector) {
@@ -137,6 +140,7 @@ final class Coordinator {
         this.repairer = repairer;
         this.inventory = inventory;
         this.budget = budget;
+        this.workShare = workShare;
         this.monitor = monitor;
         this.diskBudget = new TaskDiskBudget(config.dataDirectory().resolve("indexer"), config.objectStore());
         this.rewriteAdmission = new RewriteAdmission(view, config.settings(), diskBudget);
@@ -426,7 +430,10 @@ final class Coordinator {
 
     private static Task.Kind getMergeKind(MergePolicy.Merge merge) {
         long size = merge.inputs().stream().mapToLong(MergePolicy::getSize).sum();
-        return size >= LARGE_MERGE_SIZE ? Task.Kind.LARGE_MERGE : Task.Kind.SMALL_MERGE;
+        if (size < LARGE_MERGE_SIZE) {
+            return Task.Kind.SMALL_MERGE;
+        }
+        return merge.includesOldest() ? Task.Kind.FULL_MERGE : Task.Kind.LARGE_MERGE;
     }
 
     /** Returns null if the merge cannot start now. */
@@ -436,7 +443,7 @@ final class Coordinator {
                 && diskBudget.tryReserveSpace(partition, merge, builder.getRetention())) {
             String name = createSegmentName(partition);
             Task task = addTask(new Task(kind, name, createEdit(partition, merge.inputs()), merge.inputs(), () -> {}));
-            runTask(task, kind == Task.Kind.LARGE_MERGE, () -> builder.mergeSegments(name, partition, merge));
+            runTask(task, kind != Task.Kind.SMALL_MERGE, () -> builder.mergeSegments(name, partition, merge));
             return task;
         }
         return null;
@@ -478,7 +485,7 @@ final class Coordinator {
         runEditingTask(
                 task,
                 () -> ManifestEdit.newBuilder()
-                        .addAllAddedSegments(isDeferrable ? budget.callTask(work::get) : work.get())
+                        .addAllAddedSegments(isDeferrable ? budget.callTask(work::get) : workShare.runRegularTask(work))
                         .build());
     }
 

@@ -72,6 +72,7 @@ public final class Indexer implements AutoCloseable {
                 repairer,
                 inventory,
                 budget,
+                workShare,
                 monitor,
                 maxBufferBytes,
                 garbageCollector);

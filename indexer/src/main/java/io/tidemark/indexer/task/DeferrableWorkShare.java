@@ -1,5 +1,9 @@
 package io.tidemark.indexer.task;
 
+import org.apache.lucene.util.IOSupplier;
+import java.lang.management.ManagementFactory;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
@@ -30,6 +34,12 @@ public final class DeferrableWorkShare {
     /** In a new process, the JIT compiler takes twice the time of the tasks on top of this, and nothing paces it. */
     private static final double MIN_CPU_SHARE = 0.02;
 
+    /** The large merges of steady writes take up to this multiple of their flushes' time. With less, segments accumulate. */
+    private static final double MERGE_TIME_RATIO = 2;
+
+    /** The time constant of {@link #regularCpuCount}, which spans several flushes. */
+    private static final long AVERAGING_MICROS = TimeUnit.SECONDS.toMicros(30);
+
     private final String nodeName;
     private final ControllerClient controller;
     private final int coreCount;
@@ -37,11 +47,15 @@ public final class DeferrableWorkShare {
     private final long maxSteadyLagGrowthMicros;
 
     private final AtomicBoolean isShareInUse = new AtomicBoolean();
+    private final AtomicLong regularCpuNanos = new AtomicLong();
     private volatile double spareShare = 1;
     private volatile boolean hasSearches;
 
     // Confined to the thread that calls updateShare.
     private List<CpuSample> previousSamples = List.of();
+    /** The moving average of the CPUs that {@link #runRegularTask} uses. */
+    private double regularCpuCount;
+
     private long minLagMicros = Long.MAX_VALUE;
     /** Writes before this timestamp are the backlog of a pause or a restart. */
     private long backlogEndTs;
@@ -62,8 +76,21 @@ public final class DeferrableWorkShare {
         return hasSearches ? spareShare : 1;
     }
 
+    /** Runs a task that is not paced. The deferrable work that it causes raises the minimum share. Thread-safe. */
+    public <T> T runRegularTask(IOSupplier<T> task) throws IOException {
+        long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        T result = task.get();
+        recordRegularTime(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos);
+        return result;
+    }
+
+    void recordRegularTime(long cpuNanos) {
+        regularCpuNanos.addAndGet(cpuNanos);
+    }
+
     /** @param samples one for each limit on the indexer's CPU time; the tightest decides */
     public void updateShare(List<CpuSample> samples) {
+        regularCpuCount += (regularCpuNanos.getAndSet(0) / 1e3 - regularCpuCount * UPDATE_INTERVAL_MICROS) / AVERAGING_MICROS;
         double spareCount = coreCount;
         if (!updateUrgency(controller.getView())) {
             for (int i = 0; i < Math.min(samples.size(), previousSamples.size()); i++) {
@@ -93,7 +120,7 @@ public final class DeferrableWorkShare {
         // Saturated processes need more than they use, so the limit also falls until the reserve is idle.
         double adjustedCount = spareShare * coreCount + sample.computeIdleCpuCount(previous) - reservedCount;
         return Math.max(
-                MIN_CPU_SHARE * sample.cpuCount(),
+                Math.max(MIN_CPU_SHARE * sample.cpuCount(), MERGE_TIME_RATIO * regularCpuCount),
                 Math.min(adjustedCount, sample.cpuCount() - otherCount - reservedCount));
     }
 

@@ -11,7 +11,9 @@ public final class Task {
     public enum Kind {
         FLUSH(2, 2, 192),
         SMALL_MERGE(1, 4, 256),
-        LARGE_MERGE(1, 2, 256),
+        LARGE_MERGE(1, 4, 512),
+        /** A large merge with the partition's oldest segment, which takes many flush intervals. */
+        FULL_MERGE(1, 2, 512),
         REPAIR(2, 4, 768),
         MIGRATION(1, 1, 768);
 

@@ -24,6 +24,7 @@ class DeferrableWorkShareTest {
     private static final int CPU_COUNT = 16;
 
     private long partitionFlushedTs;
+    private long regularNanosPerUpdate;
     private boolean hasQuota;
     private float searchRate = 100;
     private ErasurePlan erasurePlan = ErasurePlan.getDefaultInstance();
@@ -70,6 +71,20 @@ class DeferrableWorkShareTest {
     void workGetsWhatOtherProcessesAndTheReserveLeave(double otherDemand, double expectedShare) {
         assertThat(runUpdates(otherDemand)).isCloseTo(expectedShare, within(0.01));
         assertThat(runUpdates(0)).isCloseTo(1, within(0.01));
+    }
+
+    @Test
+    void mergesOfSteadyWritesGetTwiceTheTimeOfTheirFlushes() {
+        regularNanosPerUpdate = Math.round(0.05 * CPU_COUNT * DeferrableWorkShare.UPDATE_INTERVAL_MICROS * 1000);
+        for (int round = 0; round < 30; round++) {
+            assertThat(runUpdates(1)).isLessThan(0.11);
+        }
+        assertThat(runUpdates(1)).isCloseTo(0.1, within(0.01));
+        regularNanosPerUpdate = 0;
+        for (int round = 0; round < 30; round++) {
+            assertThat(runUpdates(1)).isLessThan(0.1);
+        }
+        assertThat(runUpdates(1)).isCloseTo(0.02, within(0.001));
     }
 
     @Test
@@ -143,6 +158,7 @@ class DeferrableWorkShareTest {
                     8 * sample.totalTicks(),
                     7 * sample.totalTicks() + sample.idleTicks(),
                     sample.processTicks());
+            share.recordRegularTime(regularNanosPerUpdate);
             share.updateShare(hasQuota ? List.of(hostSample, sample) : List.of(sample));
         }
         return share.getShare();

@@ -1,5 +1,6 @@
 package io.tidemark.indexer;
 
+import java.util.HashSet;
 import io.tidemark.indexer.task.DeferrableWorkShare;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
@@ -556,9 +557,9 @@ final class Coordinator {
                     : List.of();
             builder.getCache().retainOpenSegments(partition, segments);
             long maxCachedSize = getMaxCachedSize(partition);
-            Set<String> cachedKeys = Set.copyOf(ObjectKeys.listKeys(segments.stream()
-                    .filter(segment -> MergePolicy.getSize(segment) <= maxCachedSize
-                            || builder.getCache().isOpen(partition, segment))
+            Set<String> cachedKeys = new HashSet<>(builder.getCache().listOpenKeys(partition));
+            cachedKeys.addAll(ObjectKeys.listKeys(segments.stream()
+                    .filter(segment -> MergePolicy.getSize(segment) <= maxCachedSize)
                     .toList()));
             // A copy of a damaged segment may be the last one, even if the partition has moved away. Until an inventory
             // has succeeded, any segment may be damaged.

@@ -73,6 +73,10 @@ public final class LogBuffer implements LogClient.LogConsumer {
                     .count();
         }
 
+        public boolean hasPatches() {
+            return mutations.stream().anyMatch(mutation -> mutation.operation().getIsPatch());
+        }
+
         /** Ignores dropped collections, whose rows are not written. */
         public boolean hasConditionalMutations(Retention retention) {
             return hasConditionalMutations(retention.isCollectionDropped().negate());

@@ -64,8 +64,10 @@ public final class SegmentPublisher {
         int partition = slice.partition();
         List<Segment> olderSources = new ArrayList<>();
         try {
+            // Versions are in the rows file. Only a patch copies a row's text and vector.
+            List<IndexComponent<?>> components = slice.hasPatches() ? SegmentCache.COMPONENTS : List.of();
             for (SegmentInfo info : olderSegments) {
-                olderSources.add(acquireOlderSegment(partition, info));
+                olderSources.add(acquireOlderSegment(partition, info, components));
             }
             List<SegmentInfo> outputs = cache.readSegments(
                     partition,
@@ -90,9 +92,9 @@ public final class SegmentPublisher {
         }
     }
 
-    private Segment acquireOlderSegment(int partition, SegmentInfo info) throws IOException {
+    private Segment acquireOlderSegment(int partition, SegmentInfo info, List<IndexComponent<?>> components) throws IOException {
         try {
-            return cache.acquireSegment(partition, info);
+            return cache.acquireSegment(partition, info, components);
         } catch (IOException e) {
             throw e instanceof DiskFullException ? e : new UnreadableSegmentException(info.getName(), e);
         }

@@ -1,5 +1,8 @@
 package io.tidemark.indexer.store;
 
+import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.index.spi.IndexComponent;
+import java.util.Objects;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.Segment;
 import java.io.IOException;
@@ -13,12 +16,15 @@ import org.apache.lucene.util.IOSupplier;
  * takes time in proportion to its size. Thread-safe; the monitor is not held during I/O.
  */
 final class OpenSegments {
-    private final Map<String, Segment> segmentsByName = new HashMap<>();
+    private final Map<Key, Segment> segments = new HashMap<>();
+
+    private record Key(SegmentInfo info, List<IndexComponent<?>> components) {}
 
     /** Returns a reference that the caller closes. Only one thread at a time may call this. */
-    Segment acquireSegment(SegmentInfo info, IOSupplier<Segment> opener) throws IOException {
+    Segment acquireSegment(SegmentInfo info, List<IndexComponent<?>> components, IOSupplier<Segment> opener) throws IOException {
+        Key key = new Key(info, components);
         synchronized (this) {
-            Segment segment = segmentsByName.get(info.getName());
+            Segment segment = segments.get(key);
             if (segment != null) {
                 segment.retain();
                 return segment;
@@ -27,21 +33,23 @@ final class OpenSegments {
         Segment segment = opener.get();
         segment.retain();
         synchronized (this) {
-            segmentsByName.put(info.getName(), segment);
+            segments.put(key, segment);
         }
         return segment;
     }
 
-    synchronized boolean isOpen(SegmentInfo info) {
-        return segmentsByName.containsKey(info.getName());
+    synchronized List<String> listOpenKeys() {
+        return segments.keySet().stream()
+                .flatMap(key -> SegmentFiles.listRequiredFiles(key.info(), key.components()).stream()
+                        .map(file -> SegmentFiles.getFileName(key.info(), file)))
+                .toList();
     }
 
     /** Releases the segments that are not among {@code retained}. */
     synchronized void retainSegments(List<SegmentInfo> retained) {
-        for (Segment segment : List.copyOf(segmentsByName.values())) {
-            if (!retained.contains(segment.getInfo())) {
-                segmentsByName.remove(segment.getName());
-                segment.close();
+        for (Key key : List.copyOf(segments.keySet())) {
+            if (!retained.contains(key.info())) {
+                Objects.requireNonNull(segments.remove(key)).close();
             }
         }
     }

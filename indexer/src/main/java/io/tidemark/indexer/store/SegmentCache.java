@@ -52,8 +52,8 @@ public final class SegmentCache {
     }
 
     /** As {@link #openSegment}, for a flush: the segment stays open for the next one. */
-    public Segment acquireSegment(int partition, SegmentInfo info) throws IOException {
-        return getOpenSegments(partition).acquireSegment(info, () -> openSegment(partition, info, COMPONENTS));
+    public Segment acquireSegment(int partition, SegmentInfo info, List<IndexComponent<?>> components) throws IOException {
+        return getOpenSegments(partition).acquireSegment(info, components, () -> openSegment(partition, info, components));
     }
 
     /** Runs {@code reader} once the files that {@code components} need are present. */
@@ -117,8 +117,9 @@ public final class SegmentCache {
         getOpenSegments(partition).retainSegments(segments);
     }
 
-    public boolean isOpen(int partition, SegmentInfo segment) {
-        return getOpenSegments(partition).isOpen(segment);
+    /** Returns the keys of the files that {@link #acquireSegment} keeps open. */
+    public List<String> listOpenKeys(int partition) {
+        return getOpenSegments(partition).listOpenKeys();
     }
 
     public void closeSegments() {

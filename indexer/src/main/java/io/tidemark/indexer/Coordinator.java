@@ -1,7 +1,5 @@
 package io.tidemark.indexer;
 
-import java.util.HashSet;
-import io.tidemark.indexer.task.DeferrableWorkShare;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -29,6 +27,7 @@ import io.tidemark.indexer.repair.PartitionRepairer;
 import io.tidemark.indexer.repair.RepairSchedule;
 import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.indexer.store.UnreadableSegmentException;
+import io.tidemark.indexer.task.DeferrableWorkShare;
 import io.tidemark.indexer.task.StepLoop;
 import io.tidemark.indexer.task.Task;
 import io.tidemark.indexer.task.TaskDiskBudget;
@@ -39,6 +38,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -68,6 +68,25 @@ class IndexerTest {
     }
 
     @Test
+    void versionsNeedOnlyTheRowsFilesOfOlderSegments() throws Exception {
+        cluster.isWorkloadConditional = true;
+        cluster.omitsPatches = true;
+        cluster.writeRecords(3000);
+        startIndexer("indexer", LARGE_BUFFER_BYTES);
+        verifySteadyState("indexer");
+        closeIndexers();
+        List<String> olderKeys = FakeController.listKeys(cluster.controller.listSegments());
+
+        cluster.writeRecords(10);
+        startIndexer("replacement", LARGE_BUFFER_BYTES);
+        verifySteadyState("replacement");
+        assertThat(FakeCluster.listFileNames(directory.resolve("replacement")))
+                .filteredOn(olderKeys::contains)
+                .isNotEmpty()
+                .allMatch(key -> key.endsWith(".rows"));
+    }
+
+    @Test
     void onlyTheProcessAtTheAssignedAddressUsesAName() throws Exception {
         NodeConfig first = cluster.createConfig("indexer", Role.INDEXER);
         NodeConfig second = new FakeCluster(directory.resolve("second"), 3).createConfig("indexer", Role.INDEXER);

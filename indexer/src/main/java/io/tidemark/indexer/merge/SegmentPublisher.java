@@ -92,7 +92,8 @@ public final class SegmentPublisher {
         }
     }
 
-    private Segment acquireOlderSegment(int partition, SegmentInfo info, List<IndexComponent<?>> components) throws IOException {
+    private Segment acquireOlderSegment(int partition, SegmentInfo info, List<IndexComponent<?>> components)
+            throws IOException {
         try {
             return cache.acquireSegment(partition, info, components);
         } catch (IOException e) {

@@ -1,14 +1,14 @@
 package io.tidemark.indexer.store;
 
-import io.tidemark.index.segment.SegmentFiles;
-import io.tidemark.index.spi.IndexComponent;
-import java.util.Objects;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.Segment;
+import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.lucene.util.IOSupplier;
 
 /**
@@ -21,7 +21,8 @@ final class OpenSegments {
     private record Key(SegmentInfo info, List<IndexComponent<?>> components) {}
 
     /** Returns a reference that the caller closes. Only one thread at a time may call this. */
-    Segment acquireSegment(SegmentInfo info, List<IndexComponent<?>> components, IOSupplier<Segment> opener) throws IOException {
+    Segment acquireSegment(SegmentInfo info, List<IndexComponent<?>> components, IOSupplier<Segment> opener)
+            throws IOException {
         Key key = new Key(info, components);
         synchronized (this) {
             Segment segment = segments.get(key);

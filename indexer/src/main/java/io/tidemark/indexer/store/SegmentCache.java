@@ -52,8 +52,10 @@ public final class SegmentCache {
     }
 
     /** As {@link #openSegment}, for a flush: the segment stays open for the next one. */
-    public Segment acquireSegment(int partition, SegmentInfo info, List<IndexComponent<?>> components) throws IOException {
-        return getOpenSegments(partition).acquireSegment(info, components, () -> openSegment(partition, info, components));
+    public Segment acquireSegment(int partition, SegmentInfo info, List<IndexComponent<?>> components)
+            throws IOException {
+        return getOpenSegments(partition)
+                .acquireSegment(info, components, () -> openSegment(partition, info, components));
     }
 
     /** Runs {@code reader} once the files that {@code components} need are present. */

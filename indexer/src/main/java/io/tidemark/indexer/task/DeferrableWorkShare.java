@@ -1,20 +1,20 @@
 package io.tidemark.indexer.task;
 
-import org.apache.lucene.util.IOSupplier;
-import java.lang.management.ManagementFactory;
-import java.io.IOException;
-import java.util.concurrent.atomic.AtomicLong;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.cluster.SearchRates;
 import io.tidemark.platform.CpuSample;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.util.IOSupplier;
 
 /**
  * Decides which share of the indexer's cores the work that can wait gets: large merges, and the tasks of a backlog or an import.
@@ -90,7 +90,8 @@ public final class DeferrableWorkShare {
 
     /** @param samples one for each limit on the indexer's CPU time; the tightest decides */
     public void updateShare(List<CpuSample> samples) {
-        regularCpuCount += (regularCpuNanos.getAndSet(0) / 1e3 - regularCpuCount * UPDATE_INTERVAL_MICROS) / AVERAGING_MICROS;
+        regularCpuCount +=
+                (regularCpuNanos.getAndSet(0) / 1e3 - regularCpuCount * UPDATE_INTERVAL_MICROS) / AVERAGING_MICROS;
         double spareCount = coreCount;
         if (!updateUrgency(controller.getView())) {
             for (int i = 0; i < Math.min(samples.size(), previousSamples.size()); i++) {

@@ -54,6 +54,8 @@ public final class FakeCluster {
     /** Makes {@link #writeRecords} also write patches and versions. */
     public boolean isWorkloadConditional;
 
+    public boolean omitsPatches;
+
     public String backupLocation = "";
 
     private final Path directory;
@@ -116,7 +118,7 @@ public final class FakeCluster {
             random.ints(0, DOCUMENT_COUNT).distinct().limit(2).forEach(document -> {
                 Operation.Builder operation =
                         record.addOperationsBuilder().setId(getId(document)).setPartition(getPartition(document));
-                if (isWorkloadConditional && random.nextInt(3) == 0) {
+                if (isWorkloadConditional && !omitsPatches && random.nextInt(3) == 0) {
                     operation.setIsPatch(true);
                     return;
                 }

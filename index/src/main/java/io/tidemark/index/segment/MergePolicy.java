@@ -1,5 +1,6 @@
 package io.tidemark.index.segment;
 
+import com.google.common.collect.Iterables;
 import io.tidemark.api.cluster.ErasurePlans;
 import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.proto.ErasurePlan;
@@ -9,7 +10,9 @@ import io.tidemark.api.proto.SegmentInfo;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -21,6 +24,19 @@ public final class MergePolicy {
     private static final double SIZE_RATIO = 2;
     /** Any key of a newer segment may replace a row of the oldest one, so this bounds its garbage at a third. */
     private static final double OLDEST_SIZE_RATIO = 3;
+    /**
+     * With this many rows for each collection of a segment, the fixed cost of a source is small beside a query's other work, and the bytes that
+     * merges move through the object store matter more. See journal/write-bytes.md.
+     */
+    private static final long LARGE_PARTITION_SIZE = 4_000_000;
+
+    private static final double LARGE_PARTITION_SIZE_RATIO = 0.8;
+
+    /** In a large partition, a segment below the largest one's size divided by this has {@link #MINOR_SEGMENT_SIZE_RATIO}. */
+    private static final int MINOR_SEGMENT_DIVISOR = 48;
+
+    private static final double MINOR_SEGMENT_SIZE_RATIO = 0.28;
+
     /** Lower, because every replica in both lanes repeats the merge, and the next flush discards its result. */
     private static final double RUN_SIZE_RATIO = 1.25;
     /** While writes matter more than queries: about nine segments of one size are merged at a time. */
@@ -66,10 +82,32 @@ public final class MergePolicy {
 
     /** Returns the next merge for all {@code segments} of a manifest, in any order. Call it again after each edit. */
     public static Optional<Merge> selectMerge(List<SegmentInfo> segments, Retention retention) {
-        return selectTieredMerge(segments, OLDEST_SIZE_RATIO, SIZE_RATIO, SMALL_SEGMENT_SIZE)
+        long largestSize = segments.stream()
+                .filter(MergePolicy::hasLargeCollection)
+                .mapToLong(SegmentInfo::getRowCount)
+                .max()
+                .orElse(0);
+        return selectTieredMerge(
+                        segments, OLDEST_SIZE_RATIO, size -> selectSizeRatio(size, largestSize), SMALL_SEGMENT_SIZE)
                 .or(() -> selectHistoryMerge(segments, retention.gcHorizonTs()))
                 .or(() -> selectRewrite(segments, retention))
                 .or(() -> selectUnlistedSegment(segments, retention.gcHorizonTs()));
+    }
+
+    private static boolean hasLargeCollection(SegmentInfo segment) {
+        return segment.getRowCount() >= LARGE_PARTITION_SIZE
+                && segment.getRowCount()
+                        >= LARGE_PARTITION_SIZE
+                                * Set.copyOf(segment.getSampledCollectionIdsList())
+                                        .size();
+    }
+
+    /** @param largestSize 0 unless the partition is large */
+    private static double selectSizeRatio(long size, long largestSize) {
+        if (largestSize == 0) {
+            return SIZE_RATIO;
+        }
+        return size < largestSize / MINOR_SEGMENT_DIVISOR ? MINOR_SEGMENT_SIZE_RATIO : LARGE_PARTITION_SIZE_RATIO;
     }
 
     /** The loss of a segment without a list of its collections would refuse all collections. A rewrite adds the list. */
@@ -85,7 +123,7 @@ public final class MergePolicy {
 
     /** As {@link #selectMerge}, but leaves more segments and rewrites rows less often. */
     public static Optional<Merge> selectLazyMerge(List<SegmentInfo> segments, Retention retention) {
-        return selectTieredMerge(segments, LAZY_SIZE_RATIO, LAZY_SIZE_RATIO, 0)
+        return selectTieredMerge(segments, LAZY_SIZE_RATIO, _ -> LAZY_SIZE_RATIO, 0)
                 .or(() -> selectHistoryMerge(segments, retention.gcHorizonTs()))
                 // The backlog may be waiting for the space that this frees.
                 .or(() -> selectRewrite(segments, retention));
@@ -108,7 +146,7 @@ public final class MergePolicy {
             return List.of();
         }
         double ratio = isLazy ? LAZY_SIZE_RATIO : RUN_SIZE_RATIO;
-        return selectTieredMerge(runs, ratio, ratio, 0)
+        return selectTieredMerge(runs, ratio, _ -> ratio, 0)
                 .or(() -> selectHistoryMerge(runs, gcHorizonTs))
                 .map(Merge::inputs)
                 .orElse(List.of());
@@ -134,7 +172,7 @@ public final class MergePolicy {
     }
 
     private static Optional<Merge> selectTieredMerge(
-            List<SegmentInfo> segments, double oldestRatio, double ratio, int smallSize) {
+            List<SegmentInfo> segments, double oldestRatio, LongToDoubleFunction ratioBySize, int smallSize) {
         List<SegmentInfo> ordinary = listOrdinarySegments(segments);
         long newerSize = sumSizes(ordinary);
         for (int index = 0; index < ordinary.size() - 1; index++) {
@@ -143,7 +181,7 @@ public final class MergePolicy {
             if (size
                     <= (index == 0
                             ? oldestRatio * computeStaggerFactor(ordinary.getFirst()) * newerSize
-                            : Math.max(smallSize, ratio * newerSize))) {
+                            : Math.max(smallSize, ratioBySize.applyAsDouble(size) * newerSize))) {
                 return Optional.of(new Merge(ordinary.subList(index, ordinary.size()), index == 0));
             }
         }
@@ -159,17 +197,26 @@ public final class MergePolicy {
 
     /** Frees the rows of dropped collections without waiting for writes. History segments expire instead. */
     public static Optional<Merge> selectRewrite(List<SegmentInfo> segments, Retention retention) {
-        List<SegmentInfo> ordinary = listOrdinarySegments(segments);
-        for (int index = 0; index < ordinary.size(); index++) {
-            List<Long> samples = ordinary.get(index).getSampledCollectionIdsList();
-            long droppedCount = samples.stream()
-                    .filter(retention.isCollectionDropped()::test)
-                    .count();
-            if (droppedCount > 0 && droppedCount * DROPPED_FRACTION_DIVISOR >= samples.size()) {
-                return Optional.of(new Merge(List.of(ordinary.get(index)), index == 0));
-            }
+        // An indexer calls this for every partition in every step, and nearly always finds nothing.
+        if (!Iterables.any(segments, segment -> hasManyDroppedRows(segment, retention))) {
+            return Optional.empty();
         }
-        return Optional.empty();
+        List<SegmentInfo> ordinary = listOrdinarySegments(segments);
+        int index = Iterables.indexOf(ordinary, segment -> hasManyDroppedRows(segment, retention));
+        return index < 0 ? Optional.empty() : Optional.of(new Merge(List.of(ordinary.get(index)), index == 0));
+    }
+
+    private static boolean hasManyDroppedRows(SegmentInfo segment, Retention retention) {
+        int droppedCount = 0;
+        boolean isDropped = false;
+        for (int sample = 0; sample < segment.getSampledCollectionIdsCount(); sample++) {
+            long collectionId = segment.getSampledCollectionIds(sample);
+            if (sample == 0 || collectionId != segment.getSampledCollectionIds(sample - 1)) {
+                isDropped = retention.isCollectionDropped().test(collectionId);
+            }
+            droppedCount += isDropped ? 1 : 0;
+        }
+        return droppedCount > 0 && droppedCount * DROPPED_FRACTION_DIVISOR >= segment.getSampledCollectionIdsCount();
     }
 
     /** Returns the segments that are not history segments, oldest first. */

@@ -9,6 +9,7 @@ import io.tidemark.api.proto.SegmentInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,9 +37,39 @@ class MergePolicyTest {
                 segments.removeAll(inputs);
                 segments.add(createSegment(flush, rowCount, 0));
             }
-            assertThat(segments).hasSizeLessThanOrEqualTo(9);
+            assertThat(segments).hasSizeLessThanOrEqualTo(segments.getFirst().getRowCount() < 4_000_000 ? 9 : 18);
         }
         assertThat(mergedRowCount).isLessThan(16L * flushSize * flushCount);
+    }
+
+    /** A write of a row moves 1.48 kB through the store, so 8.1 writes are 12 kB. */
+    @Test
+    void fullPartitionWritesEachChangeAtMostEightTimes() {
+        int documentCount = 15_000_000;
+        int flushCount = 30_000;
+        Random random = new Random(1);
+        List<SegmentInfo> segments = new ArrayList<>(List.of(createSegment(0, documentCount, 0)));
+        long changeCount = 0;
+        long writtenRowCount = 0;
+        long segmentCountSum = 0;
+        for (int flush = 1; flush <= flushCount; flush++) {
+            int flushSize = random.nextInt(2300, 2500);
+            changeCount += flushSize;
+            segments.add(createSegment(flush, flushSize, 0));
+            List<SegmentInfo> inputs = MergePolicy.selectMerge(segments, Retention.KEEP_ALL)
+                    .map(MergePolicy.Merge::inputs)
+                    .orElse(List.of(segments.getLast()));
+            int rowCount = Math.min(
+                    documentCount,
+                    inputs.stream().mapToInt(SegmentInfo::getRowCount).sum());
+            // A flush includes a small merge.
+            writtenRowCount += rowCount + (rowCount < 50_000 ? 0 : flushSize);
+            segments.removeAll(inputs);
+            segments.add(createSegment(flush, rowCount, 0));
+            segmentCountSum += segments.size();
+        }
+        assertThat((double) writtenRowCount / changeCount).isLessThan(8.1);
+        assertThat((double) segmentCountSum / flushCount).isLessThan(10);
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.indexer.fake.FakeCluster;
@@ -71,7 +72,14 @@ class IndexerTest {
     void versionsNeedOnlyTheRowsFilesOfOlderSegments() throws Exception {
         cluster.isWorkloadConditional = true;
         cluster.omitsPatches = true;
-        cluster.writeRecords(3000);
+        WriteRecord.Builder load = WriteRecord.newBuilder().setCollectionId(FakeCluster.COLLECTION_ID);
+        for (int document = 0; document < 3000; document++) {
+            load.addOperationsBuilder()
+                    .setId(FakeCluster.getId(document))
+                    .setPartition(cluster.getPartition(document))
+                    .setVersion(document % 20);
+        }
+        cluster.log.commitRecord(load.build());
         startIndexer("indexer", LARGE_BUFFER_BYTES);
         verifySteadyState("indexer");
         closeIndexers();

@@ -35,6 +35,8 @@ import java.util.stream.Stream;
 public final class PartitionIndex implements AutoCloseable {
     /** Bounds the heap of a partition whose background sealing falls behind. */
     private static final int MAX_FROZEN_HEAD_COUNT = 8;
+    /** Lets a head fill its heap limit while the previous one is sealed in the background. */
+    private static final int MAX_FULL_HEAD_COUNT = 2;
     /** A delta of this many heads is read in milliseconds. */
     private static final int SMALL_DELTA_HEAD_COUNT = 64;
 
@@ -212,19 +214,18 @@ public final class PartitionIndex implements AutoCloseable {
 
     /** Sets this partition's share of the heap. Heads that exceed it are sealed at once. */
     public void limitHeadHeap(long heapBytes) {
-        maxHeadHeapBytes = Math.min(heapBytes, HeadSource.MAX_HEAP_BYTES);
+        maxHeadHeapBytes = Math.min(heapBytes, MAX_FULL_HEAD_COUNT * HeadSource.MAX_HEAP_BYTES);
     }
 
-    /** Makes writes cheaper and queries slower: heads grow larger, and runs are merged lazily. */
+    /** Makes writes cheaper and queries slower: runs are merged lazily. */
     public void startBulkLoad() {
         state.setBulkLoading(true);
     }
 
-    /** Starts the seals and merges that a bulk load has postponed, if there was one. */
+    /** Starts the merges that a bulk load has postponed, if there was one. */
     public void endBulkLoad() {
         if (state.isBulkLoading()) {
             state.setBulkLoading(false);
-            state.freezeFullHead();
             compactor.scheduleCompaction();
         }
     }

@@ -38,9 +38,8 @@ final class PartitionState {
 
     private static final int PREFETCH_KEY_COUNT = 32;
 
-    // Multiples of the options' head size; see journal/write-cost.md.
-    private static final int SINGLE_COLLECTION_HEAD_FACTOR = 4;
-    private static final int BULK_HEAD_FACTOR = 8;
+    /** A large head's multiple of the options' size. Beyond it, queries lose what seals gain; see journal/cost-of-a-change.md. */
+    private static final int LARGE_HEAD_FACTOR = 8;
 
     private final Path runDirectory;
     private final PartitionOptions options;
@@ -263,18 +262,9 @@ final class PartitionState {
         largeHeadOperationLimit = limit;
     }
 
-    synchronized void freezeFullHead() {
-        if (activeHead != null && isFull(activeHead)) {
-            activeHead = null;
-        }
-    }
-
     private boolean isFull(HeadSource head) {
         int limit = options.headOperationLimit();
-        // A query of a head with several collections reads all of its rows.
-        int factor =
-                isBulkLoading ? BULK_HEAD_FACTOR : head.hasSeveralCollections() ? 1 : SINGLE_COLLECTION_HEAD_FACTOR;
-        return head.isFull((int) Math.max(limit, Math.min(largeHeadOperationLimit, (long) factor * limit)));
+        return head.isFull((int) Math.max(limit, Math.min(largeHeadOperationLimit, (long) LARGE_HEAD_FACTOR * limit)));
     }
 
     /** Call it only between write requests. */
@@ -289,12 +279,13 @@ final class PartitionState {
 
     /**
      * Returns true if a head has operations on both sides of {@code flushedTs}; otherwise none will. That head is frozen,
-     * unless it is small enough for {@link #publishSources} to copy.
+     * unless its later part is small enough for {@link #publishSources} to copy.
      */
     synchronized boolean freezeHeadAt(long flushedTs) {
         if (activeHead != null
                 && activeHead.isStraddling(flushedTs)
-                && activeHead.getSizeBytes() <= (long) COPIED_BYTES_PER_HEAD_OPERATION * options.headOperationLimit()) {
+                && activeHead.estimateBytesAfter(flushedTs)
+                        <= (long) COPIED_BYTES_PER_HEAD_OPERATION * options.headOperationLimit()) {
             return true;
         }
         boundaryTs = flushedTs;

@@ -243,10 +243,6 @@ final class HeadRows implements RowTable {
         return termBytes;
     }
 
-    boolean hasSeveralCollections() {
-        return hasSeveralCollections;
-    }
-
     @Override
     public int findRow(DocumentKey key, long timestamp) {
         HeadKeys current = keys;

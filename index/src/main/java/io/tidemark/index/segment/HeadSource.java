@@ -2,6 +2,7 @@ package io.tidemark.index.segment;
 
 import io.tidemark.api.proto.Operation;
 import io.tidemark.index.attribute.AttributeTerms;
+import io.tidemark.index.io.Columns;
 import io.tidemark.index.segment.ResolvedMutation.SourceRow;
 import io.tidemark.index.spi.IndexComponent;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /** An append-only source on the Java heap. One thread at a time appends; any thread reads. */
@@ -30,6 +32,8 @@ public final class HeadSource extends RowSource {
     private volatile long throughTs;
     private volatile long operationCount;
     private long sizeBytes;
+    /** The value of {@link #sizeBytes} after each operation. */
+    private long[] sizeSums = {};
 
     public HeadSource(String name, long afterTs, List<IndexComponent<?>> components) {
         this.name = name;
@@ -61,6 +65,8 @@ public final class HeadSource extends RowSource {
     private boolean appendOperation(
             DocumentKey key, long commitTs, long clientVersion, Operation operation, @Nullable SourceRow copiedRow) {
         throughTs = commitTs;
+        sizeSums = ArrayUtil.grow(sizeSums, (int) operationCount + 1);
+        sizeSums[(int) operationCount] = sizeBytes;
         operationCount++;
         if (operation.getIsDelete()) {
             return rows.appendDelete(key, commitTs, clientVersion);
@@ -100,18 +106,16 @@ public final class HeadSource extends RowSource {
         return row.completeUpsert(settings.toBuilder().setAttributes(rows.getAttributes(row.row())));
     }
 
-    /** Called by the appending thread. */
-    public long getSizeBytes() {
-        return sizeBytes;
+    /** Returns the size of the operations above {@code timestamp}. Called by the appending thread. */
+    public long estimateBytesAfter(long timestamp) {
+        HeadKeys keys = rows.getKeys();
+        int earlierCount = Columns.findFirst(0, (int) operationCount, index -> keys.getCommitTs(index) > timestamp);
+        return sizeBytes - (earlierCount == 0 ? 0 : sizeSums[earlierCount - 1]);
     }
 
     /** Returns true if the head's range has {@code timestamp} and a later one. */
     public boolean isStraddling(long timestamp) {
         return afterTs < timestamp && timestamp < throughTs;
-    }
-
-    public boolean hasSeveralCollections() {
-        return rows.hasSeveralCollections();
     }
 
     public boolean isFull(int operationLimit) {

@@ -77,9 +77,11 @@ class IndexerTest {
             load.addOperationsBuilder()
                     .setId(FakeCluster.getId(document))
                     .setPartition(cluster.getPartition(document))
+                    .setIsDelete(true)
                     .setVersion(document % 20);
         }
         cluster.log.commitRecord(load.build());
+        cluster.writeRecords(300);
         startIndexer("indexer", LARGE_BUFFER_BYTES);
         verifySteadyState("indexer");
         closeIndexers();

@@ -12,6 +12,7 @@ import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ReportDamage;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.index.io.ResidentMemory;
 import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
@@ -75,6 +76,11 @@ class StoreRepairTest extends RepairFixture {
         Retention corruptingRetention = new Retention(0, _ -> {
             try (FileChannel channel = FileChannel.open(input, StandardOpenOption.WRITE)) {
                 channel.write(ByteBuffer.wrap(new byte[] {'X'}), 70);
+                // The merge has loaded the intact file, and reads it again only after an eviction.
+                long budgetBytes = ResidentMemory.getBudgetBytes();
+                ResidentMemory.setBudgetBytes(0);
+                ResidentMemory.enforceBudget();
+                ResidentMemory.setBudgetBytes(budgetBytes);
                 return false;
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

@@ -66,8 +66,10 @@ final class Extent {
         long sizeBytes = countBytes(inactiveBlocks);
         loadedBlocks &= ~inactiveBlocks;
         while (inactiveBlocks != 0) {
-            long run = findFirstRun(inactiveBlocks);
-            file.releasePages(getFirstBlock(run), Long.bitCount(run));
+            // Each call interrupts the process's other CPUs, so it also covers the absent blocks between inactive ones.
+            long run = inactiveBlocks & findFirstRun(~loadedBlocks & -Long.lowestOneBit(inactiveBlocks));
+            file.releasePages(
+                    getFirstBlock(run), Long.SIZE - Long.numberOfLeadingZeros(run) - Long.numberOfTrailingZeros(run));
             inactiveBlocks &= ~run;
         }
         ResidentMemory.recordEviction(sizeBytes);

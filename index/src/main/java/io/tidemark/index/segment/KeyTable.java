@@ -15,8 +15,8 @@ final class KeyTable {
     private static final int OPERATION_SAMPLE_COUNT = 256;
 
     private final MemoryReader memoryReader;
-    private final MemorySegment collectionIds;
-    private final MemorySegment collectionFirstKeys;
+    private final long[] collectionIds;
+    private final int[] collectionFirstKeys;
     private final MemorySegment idBytes;
     private final PackedColumn idOffsets;
     private final PackedColumn firstRows;
@@ -29,8 +29,8 @@ final class KeyTable {
 
     KeyTable(MemorySegment body) {
         memoryReader = MemoryReader.forMemory(body);
-        collectionIds = RowsSection.COLLECTION_IDS.sliceBody(body);
-        collectionFirstKeys = RowsSection.COLLECTION_FIRST_KEYS.sliceBody(body);
+        collectionIds = RowsSection.COLLECTION_IDS.readLongs(body);
+        collectionFirstKeys = RowsSection.COLLECTION_FIRST_KEYS.readInts(body);
         idBytes = RowsSection.ID_BYTES.sliceBody(body);
         idOffsets = RowsSection.KEY_ID_OFFSETS.openColumn(body);
         firstRows = RowsSection.KEY_FIRST_ROWS.openColumn(body);
@@ -58,11 +58,8 @@ final class KeyTable {
         if (collection < 0) {
             return -1;
         }
-        int end = memoryReader.readIntAtIndex(collectionFirstKeys, collection + 1L);
-        int first = Columns.findFirst(
-                memoryReader.readIntAtIndex(collectionFirstKeys, collection),
-                end,
-                index -> compareId(index, key.id) >= 0);
+        int end = collectionFirstKeys[collection + 1];
+        int first = Columns.findFirst(collectionFirstKeys[collection], end, index -> compareId(index, key.id) >= 0);
         return first < end && compareId(first, key.id) == 0 ? first : -1;
     }
 
@@ -75,24 +72,21 @@ final class KeyTable {
     }
 
     int getCollectionCount() {
-        return Columns.countLongs(collectionIds);
+        return collectionIds.length;
     }
 
     long getCollectionId(int collection) {
-        return memoryReader.readLongAtIndex(collectionIds, collection);
+        return collectionIds[collection];
     }
 
     /** Returns the collection's index, or -1. */
     int findCollection(long collectionId) {
-        int count = getCollectionCount();
-        int collection = Columns.findFirst(0, count, index -> getCollectionId(index) >= collectionId);
-        return collection < count && getCollectionId(collection) == collectionId ? collection : -1;
+        return Math.max(-1, Arrays.binarySearch(collectionIds, collectionId));
     }
 
     private long getKeyCollectionId(int key) {
-        return getCollectionId(Columns.findFirst(
-                        1, getCollectionCount(), index -> memoryReader.readIntAtIndex(collectionFirstKeys, index) > key)
-                - 1);
+        return getCollectionId(
+                Columns.findFirst(1, getCollectionCount(), index -> collectionFirstKeys[index] > key) - 1);
     }
 
     int getFirstRow(int key) {
@@ -145,9 +139,8 @@ final class KeyTable {
         if (collection < 0) {
             return Collections.emptyIterator();
         }
-        int end = memoryReader.readIntAtIndex(collectionFirstKeys, collection + 1L);
-        int start = Columns.findFirst(
-                memoryReader.readIntAtIndex(collectionFirstKeys, collection), end, key -> compareId(key, after.id) > 0);
+        int end = collectionFirstKeys[collection + 1];
+        int start = Columns.findFirst(collectionFirstKeys[collection], end, key -> compareId(key, after.id) > 0);
         return IntStream.range(start, end)
                 .mapToObj(key -> new DocumentKey(after.collectionId, copyId(key)))
                 .iterator();

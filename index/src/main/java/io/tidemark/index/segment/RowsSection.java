@@ -1,5 +1,6 @@
 package io.tidemark.index.segment;
 
+import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.MemorySegment;
@@ -45,6 +46,20 @@ enum RowsSection {
         MemoryReader memoryReader = MemoryReader.forMemory(body);
         long start = memoryReader.readLong(bounds, 0);
         return body.asSlice(start, memoryReader.readLong(bounds, Long.BYTES) - start);
+    }
+
+    int[] readInts(MemorySegment body) {
+        return copySection(body, Integer.BYTES).toArray(Columns.INT);
+    }
+
+    long[] readLongs(MemorySegment body) {
+        return copySection(body, Long.BYTES).toArray(Columns.LONG);
+    }
+
+    private MemorySegment copySection(MemorySegment body, int elementBytes) {
+        MemorySegment section = sliceBody(body);
+        return MemorySegment.ofArray(
+                MemoryReader.forMemory(body).copyRange(section, 0, section.byteSize() & -elementBytes));
     }
 
     PackedColumn openColumn(MemorySegment body) {

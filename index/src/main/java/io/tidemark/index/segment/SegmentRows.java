@@ -23,7 +23,7 @@ final class SegmentRows implements RowTable {
 
     private final MemoryReader memoryReader;
     private final KeyTable keys;
-    private final MemorySegment collectionFirstRows;
+    private final int[] collectionFirstRows;
     private final MemorySegment idBytes;
     /** Includes the following sections, so that a word can be read at any byte of an id. */
     private final MemorySegment paddedIdBytes;
@@ -43,7 +43,7 @@ final class SegmentRows implements RowTable {
     SegmentRows(MemorySegment body, long hiddenThroughTs, Arena arena) {
         memoryReader = MemoryReader.forMemory(body);
         keys = new KeyTable(body);
-        collectionFirstRows = RowsSection.COLLECTION_FIRST_ROWS.sliceBody(body);
+        collectionFirstRows = RowsSection.COLLECTION_FIRST_ROWS.readInts(body);
         idBytes = RowsSection.ID_BYTES.sliceBody(body);
         paddedIdBytes = body.asSlice(idBytes.address() - body.address());
         idOffsets = RowsSection.ROW_ID_OFFSETS.openColumn(body);
@@ -59,10 +59,8 @@ final class SegmentRows implements RowTable {
         attributeIndex = new AttributeIndex(RowsSection.ATTRIBUTE_INDEX.sliceBody(body), rowCount);
         ends = new EndTimestamps(rowCount, collectionCount, arena);
         maxCommitTs = IntStream.rangeClosed(1, collectionCount)
-                .filter(next -> memoryReader.readIntAtIndex(collectionFirstRows, next)
-                        > memoryReader.readIntAtIndex(collectionFirstRows, next - 1L))
-                .mapToLong(next ->
-                        sortedCommitTimestamps.getLong(memoryReader.readIntAtIndex(collectionFirstRows, next) - 1))
+                .filter(next -> collectionFirstRows[next] > collectionFirstRows[next - 1])
+                .mapToLong(next -> sortedCommitTimestamps.getLong(collectionFirstRows[next] - 1))
                 .max()
                 .orElse(0);
         loadEnds(RowsSection.END_LOG.sliceBody(body), hiddenThroughTs);
@@ -106,9 +104,7 @@ final class SegmentRows implements RowTable {
     }
 
     private int getCollection(int row) {
-        return Columns.findFirst(
-                        1, collectionCount, index -> memoryReader.readIntAtIndex(collectionFirstRows, index) > row)
-                - 1;
+        return Columns.findFirst(1, collectionCount, index -> collectionFirstRows[index] > row) - 1;
     }
 
     @Override
@@ -116,9 +112,7 @@ final class SegmentRows implements RowTable {
         int collection = keys.findCollection(collectionId);
         return collection < 0
                 ? EMPTY_RANGE
-                : new RowRange(
-                        memoryReader.readIntAtIndex(collectionFirstRows, collection),
-                        memoryReader.readIntAtIndex(collectionFirstRows, collection + 1L));
+                : new RowRange(collectionFirstRows[collection], collectionFirstRows[collection + 1]);
     }
 
     @Override
@@ -203,10 +197,7 @@ final class SegmentRows implements RowTable {
     @Override
     public int countEndedRows(long collectionId, long snapshotTs) {
         int collection = keys.findCollection(collectionId);
-        return collection < 0
-                ? 0
-                : ends.countEndedRows(
-                        collection, memoryReader.readIntAtIndex(collectionFirstRows, collection), snapshotTs);
+        return collection < 0 ? 0 : ends.countEndedRows(collection, collectionFirstRows[collection], snapshotTs);
     }
 
     @Override
@@ -220,8 +211,8 @@ final class SegmentRows implements RowTable {
         if (collection < 0) {
             return 0;
         }
-        int startRow = memoryReader.readIntAtIndex(collectionFirstRows, collection);
-        int endIndex = memoryReader.readIntAtIndex(collectionFirstRows, collection + 1L);
+        int startRow = collectionFirstRows[collection];
+        int endIndex = collectionFirstRows[collection + 1];
         if (snapshotTs < maxCommitTs) {
             endIndex =
                     Columns.findFirst(startRow, endIndex, index -> sortedCommitTimestamps.getLong(index) > snapshotTs);
@@ -283,7 +274,7 @@ final class SegmentRows implements RowTable {
     @Override
     public void endRow(int row, long endTs) {
         int collection = getCollection(row);
-        ends.endRow(row, endTs, collection, memoryReader.readIntAtIndex(collectionFirstRows, collection));
+        ends.endRow(row, endTs, collection, collectionFirstRows[collection]);
     }
 
     @Override

@@ -7,6 +7,7 @@ import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The standard analyzer for text that is not ASCII. */
 final class UnicodeTokenizer {
@@ -19,8 +20,13 @@ final class UnicodeTokenizer {
     private enum CharacterClass {
         SEPARATOR,
         SPACED,
-        UNSPACED
+        UNSPACED,
+        /** Continues an unspaced run, and is otherwise spaced. */
+        MARK
     }
+
+    /** Filled on demand without a lock. */
+    private static final @Nullable CharacterClass[] BASIC_PLANE_CLASSES = new CharacterClass[Character.MAX_VALUE + 1];
 
     private UnicodeTokenizer() {}
 
@@ -38,6 +44,11 @@ final class UnicodeTokenizer {
     }
 
     private static String normalizeText(String text) {
+        String normalized = NormalizedCharacter.tryNormalizeText(text);
+        return normalized == null ? normalizeInPasses(text) : normalized;
+    }
+
+    static String normalizeInPasses(String text) {
         // NFD is linear here, because the marks of its input are already in order.
         return LinearNormalizer.NFC.normalizeText(
                 stripLatinAccents(NFD.normalize(LinearNormalizer.NFKC_CASEFOLD.normalizeText(text))));
@@ -89,17 +100,33 @@ final class UnicodeTokenizer {
         return stripped;
     }
 
-    private static boolean isLatinLetter(int codePoint) {
+    static boolean isLatinLetter(int codePoint) {
         return UScript.getScript(codePoint) == UScript.LATIN && UCharacter.isLetter(codePoint);
     }
 
     private static CharacterClass classifyCharacter(int codePoint, CharacterClass previousClass) {
+        boolean isCacheable = codePoint < BASIC_PLANE_CLASSES.length;
+        CharacterClass characterClass = isCacheable ? BASIC_PLANE_CLASSES[codePoint] : null;
+        if (characterClass == null) {
+            characterClass = computeClass(codePoint);
+            if (isCacheable) {
+                BASIC_PLANE_CLASSES[codePoint] = characterClass;
+            }
+        }
+        if (characterClass != CharacterClass.MARK) {
+            return characterClass;
+        }
+        return previousClass == CharacterClass.UNSPACED ? CharacterClass.UNSPACED : CharacterClass.SPACED;
+    }
+
+    private static CharacterClass computeClass(int codePoint) {
         if (!TOKEN_CHARACTERS.contains(codePoint)) {
             return CharacterClass.SEPARATOR;
         }
-        return isUnspaced(codePoint) || (previousClass == CharacterClass.UNSPACED && MARKS.contains(codePoint))
-                ? CharacterClass.UNSPACED
-                : CharacterClass.SPACED;
+        if (isUnspaced(codePoint)) {
+            return CharacterClass.UNSPACED;
+        }
+        return MARKS.contains(codePoint) ? CharacterClass.MARK : CharacterClass.SPACED;
     }
 
     static boolean isUnspaced(int codePoint) {

@@ -12,6 +12,9 @@ public final class HedgePolicy {
     private static final int SMOOTHING_DIVISOR = 32;
     private static final int DEVIATION_MULTIPLIER = 4;
 
+    /** A query that just misses a batch waits for two. */
+    private static final int MEAN_MULTIPLIER = 2;
+
     // Guarded by this.
     private long meanNanos;
     private long deviationNanos;
@@ -37,7 +40,7 @@ public final class HedgePolicy {
     synchronized void recordResponse(long latencyNanos) {
         deviationNanos += (Math.abs(latencyNanos - meanNanos) - deviationNanos) / SMOOTHING_DIVISOR;
         meanNanos += (latencyNanos - meanNanos) / SMOOTHING_DIVISOR;
-        delayNanos = Math.max(MIN_DELAY_NANOS, meanNanos + DEVIATION_MULTIPLIER * deviationNanos);
+        delayNanos = Math.max(MIN_DELAY_NANOS, MEAN_MULTIPLIER * meanNanos + DEVIATION_MULTIPLIER * deviationNanos);
     }
 
     synchronized void recordResults(int resultCount) {

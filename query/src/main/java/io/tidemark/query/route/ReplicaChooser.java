@@ -24,6 +24,11 @@ final class ReplicaChooser {
     /** Replicas that together use more of one reader's cores than this share the batches that either could answer alone. */
     private static final int MAX_PRIMARY_CPU_PERCENT = 60;
 
+    /** A reader with this many pending queries may be one cut behind, because a query alone would cost another one a whole scan. */
+    private static final int MIN_BATCHING_QUERY_COUNT = 4;
+
+    private static final long TOLERATED_LAG_MICROS = 60_000;
+
     private static final int WARM_UP_COST = 128;
     private static final int SUSPECTED_COST = 1 << 18;
     private static final int BEHIND_COST = 1 << 19;
@@ -45,7 +50,7 @@ final class ReplicaChooser {
     private final Map<ReaderPeer, Candidate> candidates = new LinkedHashMap<>();
 
     /** A reader's cost is computed once, so that neighbouring partitions agree and the batch needs few routes. */
-    private record Candidate(ReaderPeer reader, int cost, boolean coversScope, BitSet partitions) {}
+    private record Candidate(ReaderPeer reader, int cost, long requiredTs, boolean coversScope, BitSet partitions) {}
 
     ReplicaChooser(ReaderPool pool, BatchScope scope, long nowNanos) {
         this.pool = pool;
@@ -101,7 +106,7 @@ final class ReplicaChooser {
             int roleCost = reader.equals(primary) ? 0 : SECONDARY_COST;
             int cost = candidate.cost
                     + (isBusy && candidate.coversScope ? reader.getPendingQueryCount() / 2 : roleCost)
-                    + (appliedTs < scope.snapshotTs() ? BEHIND_COST : 0)
+                    + (appliedTs < candidate.requiredTs ? BEHIND_COST : 0)
                     + (scope.snapshotTs() - appliedTs > FAR_BEHIND_MICROS ? FAR_BEHIND_COST : 0);
             if (cost < lowestCost) {
                 lowestCost = cost;
@@ -112,7 +117,9 @@ final class ReplicaChooser {
     }
 
     private Candidate createCandidate(ReaderPeer reader) {
-        boolean coversScope = reader.getServedPartitions().coversScope(scope);
+        long requiredTs = scope.snapshotTs()
+                - (reader.getPendingQueryCount() >= MIN_BATCHING_QUERY_COUNT ? TOLERATED_LAG_MICROS : 0);
+        boolean coversScope = reader.getServedPartitions().coversScope(scope, requiredTs);
         int cost = reader.getPendingQueryCount() / PENDING_QUERIES_PER_COST
                 + (int) reader.getLatency().getLatencyMs(nowNanos)
                 + (coversScope ? 0 : PARTIAL_COVER_COST)
@@ -121,6 +128,6 @@ final class ReplicaChooser {
                 + (reader.isLaneWarmingUp() ? LANE_WARM_UP_COST : 0)
                 + (reader.isSuspected() ? SUSPECTED_COST : 0)
                 + (reader.isResponsive(nowNanos) ? 0 : SILENT_COST);
-        return new Candidate(reader, cost, coversScope, new BitSet(0));
+        return new Candidate(reader, cost, requiredTs, coversScope, new BitSet(0));
     }
 }

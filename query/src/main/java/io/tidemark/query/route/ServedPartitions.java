@@ -88,12 +88,12 @@ final class ServedPartitions {
         return overloaded.get(partition);
     }
 
-    boolean coversScope(BatchScope scope) {
+    boolean coversScope(BatchScope scope, long minimumTs) {
         BitSet partitions = scope.partitions();
         for (int partition = partitions.nextSetBit(0);
                 partition >= 0;
                 partition = partitions.nextSetBit(partition + 1)) {
-            if (getAppliedTs(partition, scope.collectionId()) < Math.max(1, scope.snapshotTs())) {
+            if (getAppliedTs(partition, scope.collectionId()) < Math.max(1, minimumTs)) {
                 return false;
             }
         }

@@ -3,6 +3,7 @@ package io.tidemark.query.route;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.ExchangeResponse;
 import io.tidemark.api.proto.Lane;
@@ -12,6 +13,7 @@ import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.api.proto.ReaderProgress;
 import io.tidemark.query.Scheduler;
 import io.tidemark.query.batch.BatchScope;
+import io.tidemark.query.batch.QueryBatch;
 import io.tidemark.query.stream.Link;
 import java.util.BitSet;
 import java.util.List;
@@ -22,6 +24,13 @@ import org.junit.jupiter.api.Test;
 
 class ReaderPoolTest {
     private static final long LATEST_TS = 60_000_000;
+    private static final List<Assignment> ASSIGNMENTS = Stream.of("a", "b")
+            .map(name -> Assignment.newBuilder()
+                    .setNode(NodeInfo.newBuilder().setName(name))
+                    .setRole("keyword-reader")
+                    .addPartitions(0)
+                    .build())
+            .toList();
 
     private long nowNanos = 1;
     private ReaderPool pool;
@@ -31,13 +40,7 @@ class ReaderPoolTest {
         Scheduler clock = Reflection.newProxy(
                 Scheduler.class, (_, method, _) -> method.getName().equals("readNanos") ? nowNanos : new Random(1));
         pool = new ReaderPool(1, (_, _, _) -> Reflection.newProxy(Link.class, (_, _, _) -> null), clock);
-        pool.refreshConnections(Stream.of("a", "b")
-                .map(name -> Assignment.newBuilder()
-                        .setNode(NodeInfo.newBuilder().setName(name))
-                        .setRole("keyword-reader")
-                        .addPartitions(0)
-                        .build())
-                .toList());
+        pool.refreshConnections(ASSIGNMENTS);
     }
 
     @Test
@@ -81,6 +84,24 @@ class ReaderPoolTest {
         assertThat(pool.hasLaneWarmUp()).isFalse();
         sendProgress(0, createProgress(LATEST_TS).setIsLaneWarmingUp(true));
         assertThat(chooseReader()).isEqualTo("reader a");
+    }
+
+    @Test
+    void replicasShareAPartitionsQueriesOnlyWhenOneWouldLackCores() {
+        sendProgress(0, createProgress(LATEST_TS));
+        sendProgress(1, createProgress(LATEST_TS));
+        pool.refreshConnections(ASSIGNMENTS);
+        String primaryName = chooseReader();
+        int primaryIndex = primaryName.equals("reader a") ? 0 : 1;
+        ReaderPeer primary = pool.getReaders().get(primaryIndex);
+        primary.markOpen();
+        BatchScope scope = new BatchScope(Lane.KEYWORD, 1, LATEST_TS, new BitSet());
+        var _ = primary.queueBatch(new QueryBatch(scope, 200, ByteString.EMPTY), 1_000, _ -> {});
+
+        sendProgress(primaryIndex, createProgress(LATEST_TS - 40_000).setCpuPercent(50));
+        assertThat(chooseReader()).isEqualTo(primaryName);
+        sendProgress(primaryIndex, createProgress(LATEST_TS).setCpuPercent(70));
+        assertThat(chooseReader()).isNotEqualTo(primaryName);
     }
 
     private String chooseReader() {

@@ -1,6 +1,7 @@
 package io.tidemark.reader.rpc;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.tidemark.platform.CpuSample;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
@@ -12,7 +13,13 @@ final class CpuUsage {
     private static final int PERCENT_STEP = 10;
 
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    private final int coreCount = Runtime.getRuntime().availableProcessors();
+
+    /** Ignores {@code ActiveProcessorCount}: replicas that share a machine gain no cores by sharing a collection's queries. */
+    private final double coreCount = CpuSample.readSamples().stream()
+            .mapToDouble(CpuSample::cpuCount)
+            .min()
+            .orElse(Runtime.getRuntime().availableProcessors());
+
     private long sampleNanos = System.nanoTime();
     private long sampledCpuNanos = system.getProcessCpuTime();
     private int percent;
@@ -22,7 +29,7 @@ final class CpuUsage {
         if (elapsedNanos >= SAMPLE_INTERVAL_NANOS) {
             long cpuNanos = system.getProcessCpuTime();
             percent = PERCENT_STEP
-                    * Math.round(100f / PERCENT_STEP * (cpuNanos - sampledCpuNanos) / elapsedNanos / coreCount);
+                    * (int) Math.round(100.0 / PERCENT_STEP * (cpuNanos - sampledCpuNanos) / elapsedNanos / coreCount);
             sampleNanos = nowNanos;
             sampledCpuNanos = cpuNanos;
         }

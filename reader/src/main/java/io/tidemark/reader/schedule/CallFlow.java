@@ -16,10 +16,17 @@ final class CallFlow {
 
     enum Kind {
         /** Statistics, probes and fetches. With a flow of their own, a read waits behind searches in one round only. */
-        LOOKUP,
-        KEYWORD_SEARCH,
+        LOOKUP(0),
+        /** The searches of a batch share their term lookups. A hybrid search waits for the vector lane anyway. */
+        KEYWORD_SEARCH(10),
         /** The searches of a batch share one scan. */
-        VECTOR_SEARCH
+        VECTOR_SEARCH(20);
+
+        private final long maxIntervalNanos;
+
+        Kind(int maxIntervalMs) {
+            maxIntervalNanos = Duration.ofMillis(maxIntervalMs).toNanos();
+        }
     }
 
     record Key(long collectionId, Kind kind, boolean isExpensive) {
@@ -31,6 +38,11 @@ final class CallFlow {
                     call.getScope().collectionId(),
                     isLookup ? Kind.LOOKUP : searchKind,
                     QueryCost.isExpensive(request));
+        }
+
+        /** Returns the longest time from the start of a batch to the start of the next one, if a thread is free. */
+        long getMaxIntervalNanos() {
+            return isExpensive ? 0 : kind.maxIntervalNanos;
         }
 
         boolean sharesScan() {
@@ -51,8 +63,8 @@ final class CallFlow {
     /** Orders the flows with equal {@link #virtualNanos}. */
     long sequenceNumber;
 
-    /** The earliest start of the flow's next scan, unless its batch is full. */
-    long nextScanNanos;
+    /** The earliest start of the flow's next batch, unless that is full. */
+    long nextBatchNanos;
 
     private long meanCallNanos;
     private int consecutiveSlowBatchCount;
@@ -60,7 +72,7 @@ final class CallFlow {
 
     CallFlow(Key key, long nowNanos) {
         this.key = key;
-        nextScanNanos = nowNanos;
+        nextBatchNanos = nowNanos;
         meanCallNanos = key.isExpensive ? LONG_CALL_NANOS : INITIAL_CALL_NANOS;
     }
 

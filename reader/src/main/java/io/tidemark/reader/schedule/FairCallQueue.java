@@ -29,14 +29,11 @@ final class FairCallQueue {
     /** The work of one thread in one batch. A longer scan gets more threads, and other work is divided into batches. */
     static final long TARGET_BATCH_NANOS = Duration.ofMillis(10).toNanos();
 
-    static final long MAX_SCAN_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+    /** The interval between batches grows only while searches arrive faster than one in this time. */
+    private static final long INTERVAL_NANOS_PER_CALL = Duration.ofMillis(2).toNanos();
 
-    /** The interval between scans grows only while searches arrive faster than one in this time. */
-    private static final long SCAN_INTERVAL_NANOS_PER_CALL =
-            Duration.ofMillis(2).toNanos();
-
-    /** Scans that take less than the inverse of this share of one core are not worth a wait. */
-    private static final int SCAN_INTERVAL_PER_THREAD_TIME = 4;
+    /** Batches that take less than the inverse of this share of one core are not worth a wait. */
+    private static final int INTERVAL_PER_THREAD_TIME = 4;
 
     /** Bounds the duration of a scan on all cores, because its searches finish together. */
     private static final long MAX_SCAN_NANOS = Duration.ofMillis(60).toNanos();
@@ -146,9 +143,8 @@ final class FairCallQueue {
         }
         if (flow.runningThreadCount == 0) {
             long intervalNanos = Math.min(
-                    (batch.calls.size() - 1) * SCAN_INTERVAL_NANOS_PER_CALL,
-                    SCAN_INTERVAL_PER_THREAD_TIME * threadNanos);
-            flow.nextScanNanos = batch.startNanos + Math.min(MAX_SCAN_INTERVAL_NANOS, intervalNanos);
+                    (batch.calls.size() - 1) * INTERVAL_NANOS_PER_CALL, INTERVAL_PER_THREAD_TIME * threadNanos);
+            flow.nextBatchNanos = batch.startNanos + Math.min(flow.key.getMaxIntervalNanos(), intervalNanos);
         }
         chargeFlow(flow, threadNanos - batch.expectedNanos);
         retireIdleFlow(flow);
@@ -187,8 +183,8 @@ final class FairCallQueue {
             return NO_WORK;
         }
         long threadDelayNanos = hasFreeThread ? 0 : flow.entries.element().enqueueNanos() + QUANTUM_NANOS - nowNanos;
-        long scanDelayNanos = flow.key.sharesScan() ? flow.nextScanNanos - nowNanos : 0;
-        return Math.max(0, Math.max(threadDelayNanos, scanDelayNanos));
+        long intervalDelayNanos = flow.entries.size() < computeBatchLimit(flow) ? flow.nextBatchNanos - nowNanos : 0;
+        return Math.max(0, Math.max(threadDelayNanos, intervalDelayNanos));
     }
 
     /** The last worker is for a collection without a running long call. */
@@ -219,7 +215,8 @@ final class FairCallQueue {
                 : 1;
         CallBatch batch = new CallBatch(flow, calls, expiringCalls, threadCount, nowNanos);
         chargeFlow(flow, batch.expectedNanos);
-        flow.nextScanNanos = nowNanos + MAX_SCAN_INTERVAL_NANOS;
+        long intervalNanos = flow.key.sharesScan() ? Long.MAX_VALUE : (calls.size() - 1) * INTERVAL_NANOS_PER_CALL;
+        flow.nextBatchNanos = nowNanos + Math.min(flow.key.getMaxIntervalNanos(), intervalNanos);
         flow.runningThreadCount += threadCount;
         runningThreadCount += threadCount;
         runningBatches.add(batch);

@@ -65,7 +65,9 @@ public record WarmUp(
     private static final int SEARCH_COUNT = 16_000;
 
     private static final int SEARCH_THREAD_COUNT = 4;
-    private static final int MAX_SEARCH_BATCH_SIZE = 8;
+    /** Large enough to run the readers' kernels for large batches. */
+    private static final int MAX_SEARCH_BATCH_SIZE = 32;
+
     private static final int MAX_WRITE_BATCH_SIZE = 64;
     private static final int COLLECTION_COUNT = 8;
     private static final int SAMPLES_PER_COLLECTION = 500;
@@ -150,7 +152,8 @@ public record WarmUp(
     /** Returns the number of failed requests. */
     private static int sendRequests(WarmUpClient client, RateLimiter searchLimiter, BooleanSupplier isDone) {
         Request search = () -> {
-            int batchSize = ThreadLocalRandom.current().nextInt(MAX_SEARCH_BATCH_SIZE) + 1;
+            int batchSize = (int) Math.pow(
+                    MAX_SEARCH_BATCH_SIZE + 1, ThreadLocalRandom.current().nextDouble());
             searchLimiter.acquire(batchSize);
             if (batchSize == 1) {
                 client.readTwoPages();

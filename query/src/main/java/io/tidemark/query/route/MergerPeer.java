@@ -15,6 +15,8 @@ final class MergerPeer extends Peer {
     private final HeartbeatJitter jitter;
     private volatile boolean canMerge;
     private volatile long lastStateNanos;
+    private volatile boolean isAccepting;
+    private volatile long acceptanceStartNanos;
 
     MergerPeer(NodeInfo node, Link.Factory links, Scheduler scheduler, ReaderPool readers) {
         super(node, Role.BROKER, links, scheduler);
@@ -31,6 +33,11 @@ final class MergerPeer extends Peer {
         return canMerge;
     }
 
+    /** Returns the time for which the merger has accepted batches on the current stream. */
+    long getAgeNanos(long nowNanos) {
+        return isAccepting ? nowNanos - acceptanceStartNanos : 0;
+    }
+
     boolean isHealthy() {
         return canMerge && !isSuspected() && !isDeliveryStalled();
     }
@@ -45,7 +52,11 @@ final class MergerPeer extends Peer {
             }
             lastStateNanos = nowNanos;
             state.getReadersList().forEach(relay -> readers.receiveRelay(relay, nowNanos));
-            canMerge = state.getIsAcceptingBatches() && !isCutOffFromReaders(state, nowNanos);
+            if (!isAccepting) {
+                acceptanceStartNanos = nowNanos;
+            }
+            isAccepting = state.getIsAcceptingBatches();
+            canMerge = isAccepting && !isCutOffFromReaders(state, nowNanos);
         }
     }
 
@@ -65,6 +76,7 @@ final class MergerPeer extends Peer {
     @Override
     protected void resetState() {
         canMerge = false;
+        isAccepting = false;
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.tidemark.query.Scheduler;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.stream.BatchTarget;
 import io.tidemark.query.stream.Link;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -36,6 +37,12 @@ public final class MergerRouter implements Router {
 
     /** More slices would spread a range more evenly, but split more readers' partitions between two mergers. */
     private static final int SLICES_PER_RANGE = 4;
+
+    /** Every query waits for every merger, so one that joins gets its share gradually, while it compiles its code. */
+    private static final long RAMP_NANOS = Duration.ofSeconds(20).toNanos();
+
+    /** Mergers that start within this time of the oldest one get their shares at once, because no other is warmer. */
+    private static final long SIMULTANEOUS_START_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final String brokerName;
     private final int readersPerMerger;
@@ -129,9 +136,26 @@ public final class MergerRouter implements Router {
     @Override
     public List<Route> chooseRoutes(BatchScope scope, Predicate<BatchTarget> isAllowed) {
         List<Route> routes = new ArrayList<>();
-        splitPartitions(scope.partitions(), isAllowed)
+        long minAgeNanos = drawMinAgeNanos();
+        long nowNanos = scheduler.readNanos();
+        Map<BatchTarget, BitSet> warmRanges = splitPartitions(
+                scope.partitions(),
+                isAllowed.and(
+                        broker -> !(broker instanceof MergerPeer peer) || peer.getAgeNanos(nowNanos) >= minAgeNanos));
+        (warmRanges.isEmpty() ? splitPartitions(scope.partitions(), isAllowed) : warmRanges)
                 .forEach((target, partitions) -> routes.add(new Route(target, partitions)));
         return routes;
+    }
+
+    /** Returns a random age, which a merger has with a probability that rises to 1 during its ramp. */
+    private long drawMinAgeNanos() {
+        long nowNanos = scheduler.readNanos();
+        long maxAgeNanos = 0;
+        for (MergerPeer peer : Iterables.filter(brokers, MergerPeer.class)) {
+            maxAgeNanos = Math.max(maxAgeNanos, peer.getAgeNanos(nowNanos));
+        }
+        return Math.min(
+                maxAgeNanos - SIMULTANEOUS_START_NANOS, scheduler.getRandom().nextLong(RAMP_NANOS));
     }
 
     private Map<BatchTarget, BitSet> splitPartitions(BitSet partitions, Predicate<BatchTarget> isAllowed) {

@@ -93,7 +93,6 @@ final class ReplicaChooser {
 
     private @Nullable Candidate chooseReplica(int partition, Predicate<ReaderPeer> isAllowed) {
         PartitionReplicas replicas = pool.getReplicas(scope.lane(), partition);
-        ReaderPeer primary = replicas.findPrimary(rotation, sharePosition);
         boolean isBusy = replicas.sumCpuPercent() > MAX_PRIMARY_CPU_PERCENT;
         Candidate best = null;
         int lowestCost = Integer.MAX_VALUE;
@@ -103,6 +102,8 @@ final class ReplicaChooser {
                 continue;
             }
             Candidate candidate = candidates.computeIfAbsent(reader, this::createCandidate);
+            // Fractional shares even out the load of wide batches only.
+            ReaderPeer primary = replicas.findPrimary(rotation, candidate.coversScope ? 0.5 : sharePosition);
             int roleCost = reader.equals(primary) ? 0 : SECONDARY_COST;
             int cost = candidate.cost
                     + (isBusy && candidate.coversScope ? reader.getPendingQueryCount() / 2 : roleCost)

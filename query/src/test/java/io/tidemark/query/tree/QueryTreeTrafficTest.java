@@ -158,6 +158,18 @@ class QueryTreeTrafficTest {
     }
 
     @Test
+    void aRestartedMergerGetsItsShareGradually() {
+        cluster.clock.advanceTime(12_000);
+        cluster.restartProcess(cluster.listBrokers().get(3));
+        cluster.clock.advanceTime(1_500);
+
+        cluster.runLoad(400, 500);
+
+        assertThat(cluster.listBrokers().get(4).tree.getMergedQueryCount()).isGreaterThan(150);
+        assertThat(cluster.listBrokers().get(3).tree.getMergedQueryCount()).isBetween(1L, 40L);
+    }
+
+    @Test
     void anIdleTreeSendsBothLanesAtOnce() {
         SimulatedBroker root = cluster.listBrokers().getFirst();
         for (int i = 0; i < 20; i++) {

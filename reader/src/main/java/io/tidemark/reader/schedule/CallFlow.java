@@ -16,17 +16,10 @@ final class CallFlow {
 
     enum Kind {
         /** Statistics, probes and fetches. With a flow of their own, a read waits behind searches in one round only. */
-        LOOKUP(0),
-        /** The searches of a batch share their term lookups. A hybrid search waits for the vector lane anyway. */
-        KEYWORD_SEARCH(10),
+        LOOKUP,
+        KEYWORD_SEARCH,
         /** The searches of a batch share one scan. */
-        VECTOR_SEARCH(20);
-
-        private final long maxIntervalNanos;
-
-        Kind(int maxIntervalMs) {
-            maxIntervalNanos = Duration.ofMillis(maxIntervalMs).toNanos();
-        }
+        VECTOR_SEARCH
     }
 
     record Key(long collectionId, Kind kind, boolean isExpensive) {
@@ -38,11 +31,6 @@ final class CallFlow {
                     call.getScope().collectionId(),
                     isLookup ? Kind.LOOKUP : searchKind,
                     QueryCost.isExpensive(request));
-        }
-
-        /** Returns the longest time from the start of a batch to the start of the next one, if a thread is free. */
-        long getMaxIntervalNanos() {
-            return isExpensive ? 0 : kind.maxIntervalNanos;
         }
 
         boolean sharesScan() {
@@ -63,8 +51,8 @@ final class CallFlow {
     /** Orders the flows with equal {@link #virtualNanos}. */
     long sequenceNumber;
 
-    /** The earliest start of the flow's next batch, unless that is full. */
-    long nextBatchNanos;
+    /** The earliest start of the flow's next scan, unless its batch is full. */
+    long nextScanNanos;
 
     private long meanCallNanos;
     private int consecutiveSlowBatchCount;
@@ -72,7 +60,7 @@ final class CallFlow {
 
     CallFlow(Key key, long nowNanos) {
         this.key = key;
-        nextBatchNanos = nowNanos;
+        nextScanNanos = nowNanos;
         meanCallNanos = key.isExpensive ? LONG_CALL_NANOS : INITIAL_CALL_NANOS;
     }
 

@@ -29,11 +29,14 @@ final class FairCallQueue {
     /** The work of one thread in one batch. A longer scan gets more threads, and other work is divided into batches. */
     static final long TARGET_BATCH_NANOS = Duration.ofMillis(10).toNanos();
 
-    /** The interval between batches grows only while searches arrive faster than one in this time. */
-    private static final long INTERVAL_NANOS_PER_CALL = Duration.ofMillis(2).toNanos();
+    static final long MAX_SCAN_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
-    /** Batches that take less than the inverse of this share of one core are not worth a wait. */
-    private static final int INTERVAL_PER_THREAD_TIME = 4;
+    /** The interval between scans grows only while searches arrive faster than one in this time. */
+    private static final long SCAN_INTERVAL_NANOS_PER_CALL =
+            Duration.ofMillis(2).toNanos();
+
+    /** Scans that take less than the inverse of this share of one core are not worth a wait. */
+    private static final int SCAN_INTERVAL_PER_THREAD_TIME = 4;
 
     /** Bounds the duration of a scan on all cores, because its searches finish together. */
     private static final long MAX_SCAN_NANOS = Duration.ofMillis(60).toNanos();
@@ -143,8 +146,9 @@ final class FairCallQueue {
         }
         if (flow.runningThreadCount == 0) {
             long intervalNanos = Math.min(
-                    (batch.calls.size() - 1) * INTERVAL_NANOS_PER_CALL, INTERVAL_PER_THREAD_TIME * threadNanos);
-            flow.nextBatchNanos = batch.startNanos + Math.min(flow.key.getMaxIntervalNanos(), intervalNanos);
+                    (batch.calls.size() - 1) * SCAN_INTERVAL_NANOS_PER_CALL,
+                    SCAN_INTERVAL_PER_THREAD_TIME * threadNanos);
+            flow.nextScanNanos = batch.startNanos + Math.min(MAX_SCAN_INTERVAL_NANOS, intervalNanos);
         }
         chargeFlow(flow, threadNanos - batch.expectedNanos);
         retireIdleFlow(flow);
@@ -183,8 +187,8 @@ final class FairCallQueue {
             return NO_WORK;
         }
         long threadDelayNanos = hasFreeThread ? 0 : flow.entries.element().enqueueNanos() + QUANTUM_NANOS - nowNanos;
-        long intervalDelayNanos = flow.entries.size() < computeBatchLimit(flow) ? flow.nextBatchNanos - nowNanos : 0;
-        return Math.max(0, Math.max(threadDelayNanos, intervalDelayNanos));
+        long scanDelayNanos = flow.key.sharesScan() ? flow.nextScanNanos - nowNanos : 0;
+        return Math.max(0, Math.max(threadDelayNanos, scanDelayNanos));
     }
 
     /** The last worker is for a collection without a running long call. */
@@ -215,8 +219,7 @@ final class FairCallQueue {
                 : 1;
         CallBatch batch = new CallBatch(flow, calls, expiringCalls, threadCount, nowNanos);
         chargeFlow(flow, batch.expectedNanos);
-        long intervalNanos = flow.key.sharesScan() ? Long.MAX_VALUE : (calls.size() - 1) * INTERVAL_NANOS_PER_CALL;
-        flow.nextBatchNanos = nowNanos + Math.min(flow.key.getMaxIntervalNanos(), intervalNanos);
+        flow.nextScanNanos = nowNanos + MAX_SCAN_INTERVAL_NANOS;
         flow.runningThreadCount += threadCount;
         runningThreadCount += threadCount;
         runningBatches.add(batch);

@@ -223,7 +223,8 @@ public final class MergerRouter implements Router {
             cost *= scope.partitions().cardinality();
         }
         return !routes.isEmpty()
-                        && readers.getHedgePolicy(scope.lane()).tryRepeatQueries(cost, peer.hasFailed(nowNanos))
+                        && readers.getHedgePolicy(scope.lane())
+                                .tryRepeatQueries(cost, peer.hasFailed(nowNanos) || !peer.canMerge())
                 ? routes
                 : List.of();
     }

@@ -8,6 +8,7 @@ import io.tidemark.query.batch.QueryBatch;
 import io.tidemark.query.stream.BatchTarget;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
@@ -97,7 +98,7 @@ public record ReaderRouter(ReaderPool pool, Scheduler scheduler) implements Rout
     private void sendShadowBatch(QueryBatch batch, ReaderPeer reader, ReaderPeer original, int timeoutMs) {
         long startNanos = scheduler.readNanos();
         AtomicInteger pendingCount = new AtomicInteger(batch.queryCount());
-        var _ = reader.queueBatch(batch, timeoutMs, response -> {
+        Runnable canceller = reader.queueBatch(batch, timeoutMs, response -> {
             if (pendingCount.addAndGet(-response.getResultsCount()) == 0) {
                 long endNanos = scheduler.readNanos();
                 reader.getSlowStart()
@@ -109,6 +110,15 @@ public record ReaderRouter(ReaderPool pool, Scheduler scheduler) implements Rout
             }
         });
         reader.flushBatches();
+        scheduler.scheduleTask(
+                () -> {
+                    if (pendingCount.getAndSet(-1) > 0) {
+                        canceller.run();
+                        reader.getSlowStart()
+                                .endShadowCall(/* hasSucceeded= */ false, startNanos, scheduler.readNanos(), 0);
+                    }
+                },
+                TimeUnit.MILLISECONDS.toNanos(timeoutMs));
     }
 
     @Override

@@ -87,6 +87,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Fan-out, admission control and broker CPU](fan-out.md)
 - [Fewer wake-ups between client, broker and reader](request-batching.md)
 - [The brokers' and the log's share of a small cluster](broker-cost.md)
+- [The request path: Netty, paced event loops and one carrier](request-path.md)
 - [Many small partitions on one reader](many-partitions.md)
 - [Placing replicas](placement.md)
 - [Chained placement](chained-placement.md)

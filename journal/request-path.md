@@ -22,7 +22,7 @@ The machine (a Xeon VM) was heavily loaded by other work, and consecutive runs d
 
 - **Cluster:** `benchmarks/goodput tenants` at a fixed 3,000 queries/s, with 1M documents, on 8 reserved cores, under a profiler.
 - **Side by side:** the variants run as further brokers of one cluster of 8,000 documents, at the same time. Each gets 800 to 1,000 queries/s with their writes.
-  The figures are three consecutive windows of 12 s of one run, after at least 48 s of warm-up.
+  The figures are three consecutive windows of 12 s of one run, after at least 36 s of warm-up.
 
 ## Results
 
@@ -30,7 +30,7 @@ The machine (a Xeon VM) was heavily loaded by other work, and consecutive runs d
 |---|---|---|
 | Helidon | 604; 609 | 10; 12 |
 | Netty on paced loops | 492 | 13 |
-| With the smaller changes below, and the [batch window](whole-batches.md), which landed between the runs | 466 | 18 |
+| With the smaller changes below, and the batch window, which landed between the runs | 466 | 18 |
 | With one carrier thread | 415; 363 at 3,400 queries/s, when all roles were cheaper | 18; 21 |
 
 | Side by side | Without | With | Decision |
@@ -53,12 +53,12 @@ after, in two clusters side by side; the readers had changed too.
 Helidon parsed only request heads, because six classes of ours did its framing, timeouts and shutdown. Each request cost a failed read, an `epoll_ctl`
 and two poller threads. Netty, which gRPC already brings, reads a request in one system call on the loop that also serves the readers' streams.
 Handlers still block, on a virtual thread for each request. The `http` package is about as large as before, and the release has 34 jars fewer.
-Jetty was not built: it cannot share gRPC's loops, and pacing gains half of the total by itself.
+Jetty was not built: it cannot share gRPC's loops or their pacing.
 
 **Pacing.** A loop with 16 or more client requests in flight polls every 10 µs times that number, and at least every 2 ms. My first rule used the rate of events,
 but one sequential client produces thousands a second and would have been delayed. With an interval proportional to the requests in flight,
 a closed loop of any size still reaches over 10,000 queries/s on each event loop (calculated). When a broker is saturated, events accumulate by themselves
-and pacing gains nothing, as [an earlier trial](broker-cost.md) found.
+and pacing probably gains little, as in [an earlier trial](broker-cost.md).
 
 **One carrier.** Two carriers wake each other and share locks. With one, a long computation on a virtual thread delays every request, so facets of over 64 KiB
 are now merged on platform threads, as large bodies and highlights already were.

@@ -11,7 +11,7 @@ import io.tidemark.client.WriteRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Tidemark cluster whose collections get one partition for each {@code documentsPerPartition} expected documents.
+ * A Tidemark cluster whose collections are sized by {@link #computePartitionCount}.
  *
  * @param analyzer null for the server's default
  */
@@ -22,6 +22,9 @@ public record TidemarkEngine(
     /** The sizing rule of {@code docs/benchmarking.md}. */
     public static final int DEFAULT_DOCUMENTS_PER_PARTITION = 500_000;
 
+    private static final int MAX_SMALL_PARTITION_COUNT = 200;
+    private static final int FULL_PARTITION_DOCUMENT_COUNT = 15_000_000;
+
     /** The compared products and earlier releases index the standard tokens. */
     public static final CollectionSettings SETTINGS = CollectionSettings.DEFAULT.withAnalyzer(Analyzer.STANDARD);
 
@@ -29,9 +32,16 @@ public record TidemarkEngine(
         this(client, documentsPerPartition, SETTINGS.analyzer());
     }
 
+    /** Beyond {@link #MAX_SMALL_PARTITION_COUNT}, partitions grow until they are full. */
+    public static long computePartitionCount(long documentCount, int documentsPerPartition) {
+        return Math.max(
+                Math.clamp(Math.ceilDiv(documentCount, documentsPerPartition), 1, MAX_SMALL_PARTITION_COUNT),
+                Math.ceilDiv(documentCount, Math.max(documentsPerPartition, FULL_PARTITION_DOCUMENT_COUNT)));
+    }
+
     @Override
     public void createCollection(Workload.CollectionLine collection) {
-        long partitionCount = Math.max(1, Math.ceilDiv(collection.expectedDocumentCount(), documentsPerPartition));
+        long partitionCount = computePartitionCount(collection.expectedDocumentCount(), documentsPerPartition);
         CollectionSettings settings = SETTINGS.withAnalyzer(analyzer);
         try {
             client.createCollection(collection.collection(), settings.withPartitions(Math.toIntExact(partitionCount)));

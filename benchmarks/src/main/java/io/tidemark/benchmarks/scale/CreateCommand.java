@@ -43,7 +43,8 @@ final class CreateCommand implements Runnable {
                 try (BoundedExecutor executor = new BoundedExecutor(MAX_PARALLELISM)) {
                     for (Workload.CollectionLine line : collections.subList(start, end)) {
                         int partitionCount = Math.clamp(
-                                Math.ceilDiv(line.expectedDocumentCount(), documentsPerPartition),
+                                TidemarkEngine.computePartitionCount(
+                                        line.expectedDocumentCount(), documentsPerPartition),
                                 1,
                                 clusterPartitionCount);
                         executor.submitTask(() -> client.createCollection(

@@ -30,7 +30,6 @@ public final class QueryScan {
     private final Bm25 bm25;
     private final KeywordRequest request;
     private final BooleanSupplier isAbandoned;
-    private final int[] tierOrder;
     private final Pass firstPass;
 
     /** Selects {@link #findTopHits} or {@link #findCandidates}. */
@@ -55,7 +54,6 @@ public final class QueryScan {
         this.bm25 = bm25;
         this.request = request;
         this.isAbandoned = isAbandoned;
-        tierOrder = TierOrder.sortTiers(blocks, bm25);
         ScoredRowSink sink = output == Output.TOP_HITS
                 ? new TopHitSink(request)
                 : new SignatureSink(bm25.getTermCount(), request.getFloor(), request.getHitCount());
@@ -99,7 +97,7 @@ public final class QueryScan {
             this.sink = sink;
             this.estimator = estimator;
             collector = new CandidateCollector(bm25, request, sink, buffers.scoredRows, estimator, knownThreshold);
-            scanner = new RangeScanner(bm25, tierOrder, buffers, collector);
+            scanner = new RangeScanner(bm25, buffers, collector);
         }
 
         void scanBlocks(int endBlock) {

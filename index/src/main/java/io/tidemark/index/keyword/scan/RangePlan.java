@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword.scan;
 
+import static io.tidemark.index.keyword.scan.TierOrder.estimateCost;
 import io.tidemark.index.keyword.postings.Gains;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
@@ -27,12 +28,11 @@ final class RangePlan {
     private static final int MAX_TERM_SUM = 16_000;
 
     private static final int TYPICAL_ROWS_PER_DENSE_POSTING = 8;
-    private static final int COUNTED_POSTING_COST = 2;
     /** Visiting all rows, which the first bitmap or column requires. It replaces a second visit of the postings. */
     private static final int TILE_ROWS_PER_COST = 12;
 
-    private static final int BITMAP_ROWS_PER_COST = 40;
-    private static final int COLUMN_ROWS_PER_COST = 5;
+    /** The cost of refining a candidate that one posting makes. Its length often rules it out before any lookup. */
+    private static final int SUFFICIENT_POSTING_COST = 10;
 
     /** The cost of refining one candidate and looking it up in one term. */
     static final int LOOKUP_COST = 40;
@@ -83,15 +83,14 @@ final class RangePlan {
 
     private int lookupTermCount;
 
-    /** The query's terms, with the most selective first. */
-    private final int[] lookupOrder;
 
     // The sums of the maximum scores of all terms, and of those whose column is added.
     private double totalScore;
     private double columnScore;
 
     private final Bm25 bm25;
-    private final int[] tierOrder;
+    private final TierOrder tierOrder;
+    private int[] tiers = {};
     private final byte[] states;
 
     /** By term, its highest score in the range. */
@@ -114,26 +113,19 @@ final class RangePlan {
     /** The share of the threshold that a candidate must obtain from the added tiers. It follows the results of earlier ranges. */
     private double margin = INITIAL_MARGIN;
 
-    RangePlan(Bm25 bm25, int[] tierOrder) {
+    RangePlan(Bm25 bm25) {
         this.bm25 = bm25;
-        this.tierOrder = tierOrder;
+        tierOrder = new TierOrder(bm25);
         int termCount = bm25.getTermCount();
         presentTerms = new int[termCount];
         countedListTerms = new int[termCount + 1];
         singleListTerms = new int[termCount + 1];
         denseTerms = new int[termCount];
-        lookupOrder = new int[termCount];
-        lookupTerms = new int[termCount];
+        lookupTerms = new int[termCount + 1];
         states = new byte[termCount];
         maxScores = new double[termCount];
         maxGains = new double[termCount];
 
-        int count = 0;
-        for (int tier : tierOrder) {
-            if (TierOrder.isSingle(tier)) {
-                lookupOrder[count++] = TierOrder.getTerm(tier);
-            }
-        }
     }
 
     /** Moves to a range, with all of its terms open. Returns false if none of its rows can reach {@code minBound}. */
@@ -173,7 +165,8 @@ final class RangePlan {
         lookupTermCount = -1;
         totalScore = openScore;
         columnScore = 0;
-        for (int tier : tierOrder) {
+        tiers = tierOrder.getTiers(postings, range);
+        for (int tier : tiers) {
             int term = TierOrder.getTerm(tier);
             if (states[term] != (TierOrder.isSingle(tier) ? HALF_OPEN : OPEN)) {
                 continue;
@@ -191,8 +184,7 @@ final class RangePlan {
                     && cost > 0
                     && (missingScore > margin * minBound || cost > (long) MAX_COST_RATIO * addedCost)
                     && cost
-                            > LOOKUP_COST
-                                    * countSufficientPostings(
+                            > SUFFICIENT_POSTING_COST * countSufficientPostings(
                                             postings, range, missingScore / scorePerSum, candidateCount)) {
                 break;
             }
@@ -240,17 +232,6 @@ final class RangePlan {
 
     private static boolean isDense(Postings postings, LengthRange range, int tier) {
         return TierOrder.isSingle(tier) ? postings.hasBitmap(range) : postings.hasColumn(range);
-    }
-
-    private static int estimateCost(Postings postings, LengthRange range, int tier) {
-        if (TierOrder.isSingle(tier)) {
-            return postings.hasBitmap(range)
-                    ? 1 + range.rowCount() / BITMAP_ROWS_PER_COST
-                    : postings.getSingleListSize(range);
-        }
-        return postings.hasColumn(range)
-                ? 1 + range.rowCount() / COLUMN_ROWS_PER_COST
-                : COUNTED_POSTING_COST * postings.getCountedListSize(range);
     }
 
     /**
@@ -318,9 +299,10 @@ final class RangePlan {
     int listLookupTerms() {
         if (lookupTermCount < 0) {
             lookupTermCount = 0;
-            for (int term : lookupOrder) {
+            for (int tier : tiers) {
+                int term = TierOrder.getTerm(tier);
                 lookupTerms[lookupTermCount] = term;
-                lookupTermCount += Integer.signum(states[term]);
+                lookupTermCount += Integer.signum(states[term]) & tier;
             }
         }
         return lookupTermCount;

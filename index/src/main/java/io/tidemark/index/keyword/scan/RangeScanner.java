@@ -25,9 +25,9 @@ final class RangeScanner {
     private final TierAdder adder;
     private final CandidatePruner pruner;
 
-    RangeScanner(Bm25 bm25, int[] tierOrder, ScanBuffers buffers, CandidateCollector collector) {
+    RangeScanner(Bm25 bm25, ScanBuffers buffers, CandidateCollector collector) {
         this.buffers = buffers;
-        plan = new RangePlan(bm25, tierOrder);
+        plan = new RangePlan(bm25);
         adder = new TierAdder(bm25, plan, buffers);
         pruner = new CandidatePruner(bm25, plan, buffers.batch, collector);
     }

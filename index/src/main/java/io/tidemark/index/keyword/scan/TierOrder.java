@@ -1,18 +1,32 @@
 package io.tidemark.index.keyword.scan;
 
+import io.tidemark.index.keyword.postings.Gains;
+import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
 import java.util.Arrays;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Orders a query's tiers by their size for each unit of idf. Term t has the counted tier {@code 2 * t} and the single tier
- * {@code 2 * t + 1}.
+ * Orders a query's tiers by their cost for each unit by which adding them lowers the bound of the other rows. Term t has the
+ * counted tier {@code 2 * t} and the single tier {@code 2 * t + 1}. Short and long texts have different words, so only ranges of
+ * similar lengths share an order. Not thread-safe.
  */
 final class TierOrder {
-    /** The sizes come from this many leading blocks, which are the largest. */
-    private static final int SAMPLED_BLOCK_COUNT = 8;
+    private static final int COUNTED_POSTING_COST = 2;
+    private static final int BITMAP_ROWS_PER_COST = 40;
+    private static final int COLUMN_ROWS_PER_COST = 4;
+    private static final double COUNTED_BENEFIT = 1;
+    /** A length class is the exponent and three mantissa bits of 1 plus the range's lowest norm. */
+    private static final int CLASS_SHIFT = 20;
+    private static final int CLASS_COUNT = 24;
 
-    private TierOrder() {}
+    private final Bm25 bm25;
+    private final int[] @Nullable [] ordersByClass = new int[CLASS_COUNT][];
+    private final int[] maxLengthsByClass = new int[CLASS_COUNT];
+
+    TierOrder(Bm25 bm25) {
+        this.bm25 = bm25;
+    }
 
     static int getTerm(int tier) {
         return tier >>> 1;
@@ -22,22 +36,44 @@ final class TierOrder {
         return (tier & 1) != 0;
     }
 
-    /** A term's counted tier precedes its single tier. */
-    static int[] sortTiers(List<QueryBlock> blocks, Bm25 bm25) {
-        long[] keys = new long[2 * bm25.getTermCount()];
-        for (QueryBlock block : blocks.subList(0, Math.min(blocks.size(), SAMPLED_BLOCK_COUNT))) {
-            for (int term = 0; term < bm25.getTermCount(); term++) {
-                Postings postings = block.terms.postings()[term];
-                if (postings != null) {
-                    keys[2 * term] += postings.getCountedBytes();
-                    keys[2 * term + 1] += postings.getSingleBytes();
-                }
-            }
+    /** Returns the cost of adding the tier, in postings of a single list. */
+    static int estimateCost(Postings postings, LengthRange range, int tier) {
+        if (isSingle(tier)) {
+            return postings.hasBitmap(range) ? 1 + range.rowCount() / BITMAP_ROWS_PER_COST : postings.getSingleListSize(range);
         }
-        for (int term = 0; term < bm25.getTermCount(); term++) {
-            double idf = bm25.getIdf(term);
-            keys[2 * term + 1] = createKey((double) Math.max(keys[2 * term], keys[2 * term + 1]) / idf, 2 * term + 1);
-            keys[2 * term] = createKey((double) keys[2 * term] / idf, 2 * term);
+        return postings.hasColumn(range)
+                ? 1 + range.rowCount() / COLUMN_ROWS_PER_COST
+                : COUNTED_POSTING_COST * postings.getCountedListSize(range);
+    }
+
+    /** Returns all tiers, with a term's counted tier before its single tier. */
+    int[] getTiers(@Nullable Postings[] postings, LengthRange range) {
+        float minNorm = bm25.approximateNorm((float) range.minLength());
+        int lengthClass = range.isSorted()
+                ? Math.min(CLASS_COUNT - 1, (Float.floatToRawIntBits(1 + minNorm) - Float.floatToRawIntBits(1)) >>> CLASS_SHIFT)
+                : 0;
+        int[] tiers = ordersByClass[lengthClass];
+        if (tiers == null || range.maxLength() / 4 > maxLengthsByClass[lengthClass]) {
+            tiers = sortTiers(postings, range, minNorm);
+            ordersByClass[lengthClass] = tiers;
+            maxLengthsByClass[lengthClass] = range.maxLength();
+        }
+        return tiers;
+    }
+
+    private int[] sortTiers(@Nullable Postings[] postings, LengthRange range, float minNorm) {
+        long[] keys = new long[2 * postings.length];
+        for (int term = 0; term < postings.length; term++) {
+            Postings termPostings = postings[term];
+            int maxFrequency = termPostings == null ? 2 : Math.max(2, termPostings.getMaxFrequency(range));
+            double countedCost = termPostings == null ? 0 : estimateCost(termPostings, range, 2 * term);
+            double singleCost = 1 + (termPostings == null ? 0 : estimateCost(termPostings, range, 2 * term + 1));
+            double maxScore = bm25.getIdf(term) * Gains.computeImpact(maxFrequency, minNorm);
+            double singleScore = bm25.getIdf(term) * Gains.computeImpact(1, minNorm);
+            // The single tier requires the counted one, so neither is further from the ratio of both than its own.
+            double ratio = (countedCost + singleCost) / maxScore;
+            keys[2 * term] = createKey(Math.min(ratio, countedCost / (COUNTED_BENEFIT * (maxScore - singleScore))), 2 * term);
+            keys[2 * term + 1] = createKey(Math.max(ratio, singleCost / singleScore), 2 * term + 1);
         }
         Arrays.sort(keys);
         int[] tiers = new int[keys.length];

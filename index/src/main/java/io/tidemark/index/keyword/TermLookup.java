@@ -26,7 +26,7 @@ final class TermLookup {
     private static final int LOOKUPS_PER_STEP = 256;
     // The objects, bitmaps and frequent postings of a slice of blocks stay in the L2 cache from one query to the next.
     private static final int MAX_SLICE_BLOCK_COUNT = 24;
-    private static final int MAX_SLICE_ROW_COUNT = 1 << 16;
+    private static final int MAX_SLICE_ROW_COUNT = 65_536;
 
     final long collectionId;
     /** Those that have searched rows, large ones first. */

@@ -48,6 +48,7 @@ final class CandidateCollector {
     // The last row that lost, as all later rows with its signature then do.
     private @Nullable LengthRange losingRange;
     private int losingRow;
+    private int prefetchedIdCount;
 
     private record BlockRange(QueryBlock block, LengthRange range) {}
 
@@ -160,10 +161,10 @@ final class CandidateCollector {
     /** Of a tie that is larger than the sink, few rows need their ids. */
     private void prefetchIds(float minBound) {
         long checksum = 0;
-        for (int i = 0, remaining = 3 * sink.getDepth() / 2; i < count && remaining > 0; i++) {
+        for (int i = 0; i < count && prefetchedIdCount < 3 * sink.getDepth() / 2; i++) {
             if (bounds[i] >= minBound) {
                 checksum += ranges.get(rangeIndexes[i]).block().block.rows.getIdPrefix(sourceRows[i]);
-                remaining--;
+                prefetchedIdCount++;
             }
         }
         Prefetcher.getForThread().keepResult(Long.hashCode(checksum));

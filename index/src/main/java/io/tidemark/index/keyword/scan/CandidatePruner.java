@@ -22,6 +22,9 @@ final class CandidatePruner {
     private final CandidateCollector collector;
     private long lookupCount;
 
+    /** @param density the share of the batch's span of rows that has {@code bound} */
+    private record Tie(double bound, double density) {}
+
     CandidatePruner(Bm25 bm25, RangePlan plan, CandidateBatch batch, CandidateCollector collector) {
         this.bm25 = bm25;
         this.plan = plan;
@@ -56,31 +59,41 @@ final class CandidatePruner {
             double minBound = collector.getMinBound();
             computeBounds(block, range, minBound);
             lookUpTerms(block.terms.postings(), range, minBound);
+            // A filter would leave too few rows of a tie to recognize it.
+            Tie tie = range.isSorted() && block.prefixRows == null ? findTie() : null;
             if (batch.count > 0 && block.needsRowTests()) {
                 batch.retainCandidates(block.testRows(batch));
             }
             if (batch.count > 0) {
                 collector.addCandidates(block, range, batch, gainSpan, plan.getTypicalExcess());
             }
-            if (batch.count >= MIN_TIE_COUNT && excludeLosingTies(block, range)) {
+            if (tie != null && batch.count > 0 && excludeLosingTies(block, range, tie)) {
                 count = block.retainMaskRows(range, candidates, next, count);
             }
         }
     }
 
-    /** If the batch is mostly one tie, and its last rows lose, removes the tie's later rows from the mask and returns true. */
-    private boolean excludeLosingTies(QueryBlock block, LengthRange range) {
+    /** Returns null unless most of the batch has the bound of its last row. */
+    private @Nullable Tie findTie() {
+        if (batch.count < MIN_TIE_COUNT) {
+            return null;
+        }
         int last = batch.count - 1;
         int tieCount = 0;
         for (int i = 0; i <= last; i++) {
             tieCount += batch.bounds[i] == batch.bounds[last] ? 1 : 0;
         }
-        if (tieCount < Math.max(MIN_TIE_COUNT, batch.count * 3 / 4) || !range.isSorted() || block.prefixRows != null) {
-            return false;
-        }
-        int row = batch.rows[last];
+        return tieCount < Math.max(MIN_TIE_COUNT, batch.count * 3 / 4)
+                ? null
+                : new Tie(batch.bounds[last], (double) tieCount / Math.abs(batch.rows[last] - batch.rows[0]));
+    }
+
+    /** If the batch's last row is in {@code tie} and loses, removes the tie's later rows from the mask and returns true. */
+    private boolean excludeLosingTies(QueryBlock block, LengthRange range, Tie tie) {
+        int row = batch.rows[batch.count - 1];
         int endRow = TiedRows.findLengthEnd(block.block, range, row);
-        if (tieCount * (endRow - row) < MIN_EXCLUDED_TIE_COUNT * Math.abs(row - batch.rows[0])
+        if (batch.bounds[batch.count - 1] != tie.bound()
+                || tie.density() * (endRow - row) < MIN_EXCLUDED_TIE_COUNT
                 || !collector.isLosing(range, row)) {
             return false;
         }

@@ -1,35 +1,37 @@
 package io.tidemark.index.keyword.postings;
 
-import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.MemoryReader;
 import java.lang.foreign.MemorySegment;
 import org.apache.lucene.util.BitUtil;
-import org.apache.lucene.util.BytesRefBuilder;
 
 /**
  * The stored postings of a rare term, for which a directory of ranges would be too large. Each is a bit-packed <i>entry</i> of
  * {@code rowBits + frequencyBits} bits: the block row, then the frequency minus 1. No frequency is saturated.
  */
-public record ShortList(MemorySegment data, long offset, int size, int rowBits, int frequencyBits) {
+public record ShortList(
+        MemoryReader memoryReader, MemorySegment data, long offset, int size, int rowBits, int frequencyBits) {
     /** Returns the {@code frequencyBits} of a list with {@code maxFrequency}. */
     public static int computeFrequencyBits(int maxFrequency) {
         return Integer.SIZE - Integer.numberOfLeadingZeros(maxFrequency - 1);
     }
 
-    /** Writes the first {@code size} of the ascending {@code postings}, which are {@code row << 32 | frequency}. */
-    public static void writeList(long[] postings, int size, int rowBits, int frequencyBits, BytesRefBuilder output) {
-        output.grow(output.length() + Long.BYTES * (size + 1));
-        int length = output.length();
+    /**
+     * Writes the first {@code size} of the ascending {@code postings}, which are {@code row << 32 | frequency}, and returns
+     * the end offset. {@code output} has room for {@code size + 1} longs from {@code start}.
+     */
+    public static int writeList(long[] postings, int size, int rowBits, int frequencyBits, byte[] output, int start) {
+        int length = start;
         long pending = 0;
         int pendingBits = 0;
         for (int i = 0; i < size; i++) {
             pending |= ((postings[i] >>> Integer.SIZE) | (((int) postings[i] - 1L) << rowBits)) << pendingBits;
             pendingBits += rowBits + frequencyBits;
-            BitUtil.VH_LE_LONG.set(output.bytes(), length, pending);
+            BitUtil.VH_LE_LONG.set(output, length, pending);
             length += pendingBits >>> 3;
             pending >>>= pendingBits & -Byte.SIZE;
             pendingBits &= Byte.SIZE - 1;
         }
-        output.setLength(length + Integer.signum(pendingBits));
+        return length + Integer.signum(pendingBits);
     }
 
     public long getEndOffset() {
@@ -48,7 +50,7 @@ public record ShortList(MemorySegment data, long offset, int size, int rowBits, 
     /** Returns the entry in the low bits. */
     long readEntry(int index) {
         long bit = (long) index * (rowBits + frequencyBits);
-        return data.get(Columns.LONG, offset + (bit >>> 3)) >>> (bit & 7);
+        return memoryReader.readLong(data, offset + (bit >>> 3)) >>> (bit & 7);
     }
 
     int getRow(long entry) {

@@ -27,6 +27,8 @@ final class DictionaryWriter {
     private static final int SHORT_LIST_POSTINGS_PER_RANGE = 4;
 
     private static final int BUFFER_BYTES = 32 << 10;
+    /** Covers the numbers of a record, and the padding of a short list. */
+    private static final int RECORD_OVERHEAD_WORDS = 4;
 
     private final IndexOutput output;
     private final PostingsEncoder encoder;
@@ -92,20 +94,25 @@ final class DictionaryWriter {
             return;
         }
         int start = buffer.length();
-        appendTerm(term);
+        int capacity = start + Long.BYTES * (term.getWordCount() + shortPostings.length + RECORD_OVERHEAD_WORDS);
+        if (capacity > buffer.bytes().length) {
+            buffer.grow(capacity);
+        }
+        byte[] bytes = buffer.bytes();
+        int end = writeTerm(term, bytes, start);
         if (isMapped) {
-            appendNumber(((long) postingCount << TermDictionary.FORM_BITS) | TermDictionary.MAPPED_FORM);
-            appendNumber(counterCount++);
+            end = writeNumber(
+                    ((long) postingCount << TermDictionary.FORM_BITS) | TermDictionary.MAPPED_FORM, bytes, end);
+            buffer.setLength(writeNumber(counterCount++, bytes, end));
             encoder.writePostings(rangeStarts, buffer);
         } else {
             int frequencyBits = ShortList.computeFrequencyBits(maxFrequency);
-            appendNumber(((long) postingCount << TermDictionary.FORM_BITS) | frequencyBits);
+            end = writeNumber(((long) postingCount << TermDictionary.FORM_BITS) | frequencyBits, bytes, end);
             if (postingCount > 1) {
                 Arrays.sort(shortPostings, 0, postingCount);
             }
-            ShortList.writeList(shortPostings, postingCount, rowBits, frequencyBits, buffer);
+            buffer.setLength(ShortList.writeList(shortPostings, postingCount, rowBits, frequencyBits, bytes, end));
         }
-
         records.add(((long) term.computeHash(TermBatch.PROCESS_HASH_SEED) << Integer.SIZE) | (buffer.length() - start));
         postingCount = 0;
         maxFrequency = 0;
@@ -163,21 +170,22 @@ final class DictionaryWriter {
         PackedColumn.writeColumn(samples.length, sample -> samples[sample], /* isAscending= */ true, output);
     }
 
-    private void appendTerm(TermWords term) {
-        appendNumber(term.getByteCount());
-        int start = buffer.length();
-        buffer.grow(start + Long.BYTES * term.getWordCount());
+    /** Returns the end offset, as {@link #writeNumber} does. */
+    private static int writeTerm(TermWords term, byte[] bytes, int offset) {
+        int start = writeNumber(term.getByteCount(), bytes, offset);
         for (int i = 0; i < term.getWordCount(); i++) {
-            BitUtil.VH_LE_LONG.set(buffer.bytes(), start + Long.BYTES * i, term.getWord(i));
+            BitUtil.VH_LE_LONG.set(bytes, start + Long.BYTES * i, term.getWord(i));
         }
-        buffer.setLength(start + term.getByteCount());
+        return start + term.getByteCount();
     }
 
-    private void appendNumber(long value) {
+    private static int writeNumber(long value, byte[] bytes, int offset) {
+        int end = offset;
         long remaining = value;
         for (; remaining >= 0x80; remaining >>>= 7) {
-            buffer.append((byte) (remaining | 0x80));
+            bytes[end++] = (byte) (remaining | 0x80);
         }
-        buffer.append((byte) remaining);
+        bytes[end] = (byte) remaining;
+        return end + 1;
     }
 }

@@ -121,7 +121,7 @@ final class TermDictionary implements SegmentTerms {
                 long header = readNumber(offset);
                 postings[term] = (header & MAPPED_FORM) != 0
                         ? readMappedPostings(offset, header)
-                        : new ArrayPostings(readShortList(offset, header), ranges);
+                        : new ArrayPostings(locateShortList(offset, header), ranges);
             }
         }
         return postings;
@@ -158,6 +158,7 @@ final class TermDictionary implements SegmentTerms {
 
     private ShortList locateShortList(long headerOffset, long header) {
         return new ShortList(
+                memoryReader,
                 data,
                 headerOffset + countNumberBytes(header),
                 getPostingCount(header),
@@ -165,13 +166,7 @@ final class TermDictionary implements SegmentTerms {
                 (int) header & (MAPPED_FORM - 1));
     }
 
-    /** The result is valid within the thread's {@link ProtectedRead}, as is that of {@link #readMappedPostings}. */
-    private ShortList readShortList(long headerOffset, long header) {
-        ShortList list = locateShortList(headerOffset, header);
-        memoryReader.loadRange(data, list.offset(), list.getEndOffset() - list.offset());
-        return list;
-    }
-
+    /** The result is valid within the thread's {@link ProtectedRead}. */
     private MappedPostings readMappedPostings(long headerOffset, long header) {
         long offset = headerOffset + countNumberBytes(header);
         // The index sizes an array, and a valid one is below the number of earlier bytes.
@@ -302,12 +297,12 @@ final class TermDictionary implements SegmentTerms {
 
         @Override
         public void visitPostings(PostingBuffer buffer, Consumer<PostingBuffer> consumer) {
+            if ((header & MAPPED_FORM) == 0) {
+                locateShortList(headerOffset, header).readPostings(buffer);
+                consumer.accept(buffer);
+                return;
+            }
             try (var _ = ProtectedRead.beginRead()) {
-                if ((header & MAPPED_FORM) == 0) {
-                    readShortList(headerOffset, header).readPostings(buffer);
-                    consumer.accept(buffer);
-                    return;
-                }
                 MappedPostings postings = readMappedPostings(headerOffset, header);
                 for (LengthRange range : ranges) {
                     if (postings.getMaxFrequency(range) > 0) {
@@ -319,14 +314,14 @@ final class TermDictionary implements SegmentTerms {
         }
 
         void addRows(PostingBuffer buffer, FixedBitSet bits) {
-            try (var _ = ProtectedRead.beginRead()) {
-                if ((header & MAPPED_FORM) == 0) {
-                    readShortList(headerOffset, header).readPostings(buffer);
-                    for (int i = 0; i < buffer.count; i++) {
-                        bits.set(buffer.rows[i]);
-                    }
-                    return;
+            if ((header & MAPPED_FORM) == 0) {
+                locateShortList(headerOffset, header).readPostings(buffer);
+                for (int i = 0; i < buffer.count; i++) {
+                    bits.set(buffer.rows[i]);
                 }
+                return;
+            }
+            try (var _ = ProtectedRead.beginRead()) {
                 MappedPostings postings = readMappedPostings(headerOffset, header);
                 for (LengthRange range : ranges) {
                     postings.addRows(range, bits.getBits());

@@ -287,7 +287,7 @@ class KeywordSearchTest {
     }
 
     /** Each batch has its own mean length, so that a block's average length differs from the collection's. */
-    private static List<Version> generateVersions(Random random, int firstId, int vocabularySize) {
+    static List<Version> generateVersions(Random random, int firstId, int vocabularySize) {
         int maxLength = 4 << random.nextInt(5);
         String duplicateText = String.join(" ", generateTokens(random, 3, vocabularySize));
         List<Version> versions = new ArrayList<>();

@@ -1,6 +1,7 @@
 package io.tidemark.index.keyword.scan;
 
 import static io.tidemark.index.keyword.scan.TierOrder.estimateCost;
+
 import io.tidemark.index.keyword.postings.Gains;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
@@ -83,7 +84,6 @@ final class RangePlan {
 
     private int lookupTermCount;
 
-
     // The sums of the maximum scores of all terms, and of those whose column is added.
     private double totalScore;
     private double columnScore;
@@ -125,7 +125,6 @@ final class RangePlan {
         states = new byte[termCount];
         maxScores = new double[termCount];
         maxGains = new double[termCount];
-
     }
 
     /** Moves to a range, with all of its terms open. Returns false if none of its rows can reach {@code minBound}. */
@@ -184,7 +183,8 @@ final class RangePlan {
                     && cost > 0
                     && (missingScore > margin * minBound || cost > (long) MAX_COST_RATIO * addedCost)
                     && cost
-                            > SUFFICIENT_POSTING_COST * countSufficientPostings(
+                            > SUFFICIENT_POSTING_COST
+                                    * countSufficientPostings(
                                             postings, range, missingScore / scorePerSum, candidateCount)) {
                 break;
             }

@@ -15,9 +15,9 @@ final class TierOrder {
     private static final int COUNTED_POSTING_COST = 2;
     private static final int BITMAP_ROWS_PER_COST = 40;
     private static final int COLUMN_ROWS_PER_COST = 4;
-    private static final double COUNTED_BENEFIT = 1;
     /** A length class is the exponent and three mantissa bits of 1 plus the range's lowest norm. */
     private static final int CLASS_SHIFT = 20;
+
     private static final int CLASS_COUNT = 24;
 
     private final Bm25 bm25;
@@ -39,7 +39,9 @@ final class TierOrder {
     /** Returns the cost of adding the tier, in postings of a single list. */
     static int estimateCost(Postings postings, LengthRange range, int tier) {
         if (isSingle(tier)) {
-            return postings.hasBitmap(range) ? 1 + range.rowCount() / BITMAP_ROWS_PER_COST : postings.getSingleListSize(range);
+            return postings.hasBitmap(range)
+                    ? 1 + range.rowCount() / BITMAP_ROWS_PER_COST
+                    : postings.getSingleListSize(range);
         }
         return postings.hasColumn(range)
                 ? 1 + range.rowCount() / COLUMN_ROWS_PER_COST
@@ -50,7 +52,9 @@ final class TierOrder {
     int[] getTiers(@Nullable Postings[] postings, LengthRange range) {
         float minNorm = bm25.approximateNorm((float) range.minLength());
         int lengthClass = range.isSorted()
-                ? Math.min(CLASS_COUNT - 1, (Float.floatToRawIntBits(1 + minNorm) - Float.floatToRawIntBits(1)) >>> CLASS_SHIFT)
+                ? Math.min(
+                        CLASS_COUNT - 1,
+                        (Float.floatToRawIntBits(1 + minNorm) - Float.floatToRawIntBits(1)) >>> CLASS_SHIFT)
                 : 0;
         int[] tiers = ordersByClass[lengthClass];
         if (tiers == null || range.maxLength() / 4 > maxLengthsByClass[lengthClass]) {
@@ -70,9 +74,9 @@ final class TierOrder {
             double singleCost = 1 + (termPostings == null ? 0 : estimateCost(termPostings, range, 2 * term + 1));
             double maxScore = bm25.getIdf(term) * Gains.computeImpact(maxFrequency, minNorm);
             double singleScore = bm25.getIdf(term) * Gains.computeImpact(1, minNorm);
-            // The single tier requires the counted one, so neither is further from the ratio of both than its own.
+            // The single tier requires the counted one, so they share a ratio if that one has the higher.
             double ratio = (countedCost + singleCost) / maxScore;
-            keys[2 * term] = createKey(Math.min(ratio, countedCost / (COUNTED_BENEFIT * (maxScore - singleScore))), 2 * term);
+            keys[2 * term] = createKey(Math.min(ratio, countedCost / (maxScore - singleScore)), 2 * term);
             keys[2 * term + 1] = createKey(Math.max(ratio, singleCost / singleScore), 2 * term + 1);
         }
         Arrays.sort(keys);

@@ -70,6 +70,7 @@ class S3ObjectStoreTest {
                     (_, stream) -> matches.add(Arrays.equals(stream.readAllBytes(), content)));
             // A second element would be a read back, after an ETag that is not derived from the parts.
             assertThat(matches).containsExactly(true);
+            assertThat(store.readRange("a1-0.text", 7, 100)).isEqualTo(Arrays.copyOfRange(content, 7, 107));
             store.getObject("a1-0.text", target);
         }
         assertThat(Files.mismatch(source, target)).isEqualTo(-1);

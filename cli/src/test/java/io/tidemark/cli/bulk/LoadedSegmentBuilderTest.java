@@ -9,11 +9,14 @@ import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.keyword.KeywordComponent;
+import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.ResolvedMutation;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
 import io.tidemark.index.segment.SegmentWriter;
+import io.tidemark.index.vector.VectorComponent;
 import io.tidemark.indexer.store.SegmentCache;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +24,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +67,28 @@ class LoadedSegmentBuilderTest {
             assertThat(describeKeys(loaded, writes)).isEqualTo(describeKeys(flushed, writes));
         }
         assertThat(directory).isDirectoryNotContaining("glob:**/{loaded,chunks}-*");
+    }
+
+    @Test
+    void parallelMergeIntoListOrderWritesTheSameBytes() throws IOException {
+        SegmentWriter writer = new SegmentWriter(
+                directory, List.of(KeywordComponent.INSTANCE, new VectorComponent(/* minListRowCount= */ 50_000)));
+        List<SegmentInfo> parts = new ArrayList<>();
+        for (String name : List.of("a", "b")) {
+            List<Mutation> rows = IntStream.range(0, 34_000)
+                    .mapToObj(row -> ByteString.copyFromUtf8(name + row))
+                    .map(id -> new Mutation(
+                            1, 1, Operation.newBuilder().setId(id).setText(id).build()))
+                    .toList();
+            parts.addAll(writer.flushMutations(name, rows, 0, 1, Retention.KEEP_ALL));
+        }
+        MergePolicy.Merge merge = new MergePolicy.Merge(parts, true);
+        assertThat(writer.mergeSegments("parallel", merge, Retention.KEEP_ALL, new MergeThreads(3))
+                        .getFirst()
+                        .getFilesList())
+                .isEqualTo(writer.mergeSegments("serial", merge, Retention.KEEP_ALL)
+                        .getFirst()
+                        .getFilesList());
     }
 
     /** The ids include prefixes of others, bytes above 127 and the longest length. */

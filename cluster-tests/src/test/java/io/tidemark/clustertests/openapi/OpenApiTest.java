@@ -7,12 +7,15 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.proto.LoadStatus;
+import io.tidemark.api.proto.UpdateLoad;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.clustertests.TestLauncher;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -20,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -137,7 +141,15 @@ class OpenApiTest {
         String reader = status.at("/partitions/0/keyword_readers/0").asString();
         callOperation("request_flush", "", "");
         callOperation("report_backup", "", "{'snapshot_ts': " + commitTs + "}");
-        callOperation("update_load", "", "{'start': {'collection': 'loaded'}}");
+        JsonNode started = callOperation("update_load", "", "{'start': {'collection': 'loaded'}}");
+        LoadStatus load = Assertions.assertDoesNotThrow(() -> LoadStatus.parseFrom(
+                Base64.getDecoder().decode(started.get("status").asString())));
+        UpdateLoad update = UpdateLoad.newBuilder()
+                .setCollectionId(load.getCollection().getId())
+                .setWorkerId(1)
+                .build();
+        callOperation(
+                "update_load", "", "{'update': '" + Base64.getEncoder().encodeToString(update.toByteArray()) + "'}");
         callOperation("set_indexing", "", "{'paused': false}");
         callOperation("drain_node", "", "{'node': '" + reader + "', 'draining': false}");
         callOperation("list_losses", "", "");

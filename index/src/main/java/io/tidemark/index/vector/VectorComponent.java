@@ -18,7 +18,7 @@ public final class VectorComponent implements IndexComponent<VectorIndex> {
     private final int minListRowCount;
 
     /** @param minListRowCount a collection with this many rows in a segment has its codes in list order */
-    VectorComponent(int minListRowCount) {
+    public VectorComponent(int minListRowCount) {
         this.minListRowCount = minListRowCount;
     }
 

@@ -186,6 +186,34 @@ class MergePolicyTest {
         return mergedRowCount / dayCount;
     }
 
+    @Test
+    void laterLoadCausesNoErasureMergeButKeepsItsTombstones() {
+        SegmentInfo loaded = createLiveSegment(2, 2, 1000).toBuilder()
+                .setLoadTs(12)
+                .setGcHorizonTs(12)
+                .build();
+        SegmentInfo straddling = createLiveSegment(2, 15, 10);
+        assertThat(selectErasureMerge(0, loaded, straddling)).isEmpty();
+        assertThat(selectErasureMerge(5, loaded, straddling))
+                .contains(new MergePolicy.Merge(List.of(straddling), false));
+
+        SegmentInfo[] segments = {loaded, createLiveSegment(2, 4, 10), createLiveSegment(4, 15, 10)};
+        assertThat(selectErasureMerge(0, segments)).contains(new MergePolicy.Merge(List.of(segments), true));
+    }
+
+    @Test
+    void partitionsOfALoadReachTheirFirstFullMergeAtDifferentSizes() {
+        SegmentInfo.Builder loaded =
+                createLiveSegment(0, 0, 9_000_000).toBuilder().setLoadTs(1);
+        assertThat(IntStream.range(0, 200)
+                        .mapToObj(partition -> List.of(
+                                loaded.setName("a1-p" + partition + "-7").build(), createLiveSegment(0, 5, 2_000_000)))
+                        .filter(segments -> MergePolicy.selectMerge(segments, Retention.KEEP_ALL)
+                                .isPresent())
+                        .count())
+                .isBetween(70L, 130L);
+    }
+
     private static SegmentInfo createLiveSegment(long afterTs, long throughTs, int rowCount) {
         return createSegment(throughTs, rowCount, 0).toBuilder()
                 .setAfterTs(afterTs)

@@ -48,7 +48,7 @@ public final class VectorFileWriter {
             throws IOException {
 
         List<TablePlan> plans;
-        try (Arena arena = Arena.ofConfined()) {
+        try (Arena arena = runner.getThreadCount() == 1 ? Arena.ofConfined() : Arena.ofShared()) {
             VectorFileWriter writer = new VectorFileWriter(new MergeInputs(rows, inputs, arena), output);
             plans = writer.planTables(rows, minListRowCount);
             for (TablePlan plan : plans) {

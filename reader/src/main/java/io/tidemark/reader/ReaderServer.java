@@ -10,6 +10,7 @@ import io.tidemark.reader.replica.ReplicaSet;
 import io.tidemark.reader.replica.ReplicaSupervisor;
 import io.tidemark.reader.rpc.Call;
 import io.tidemark.reader.rpc.ReaderRpcService;
+import io.tidemark.reader.schedule.CpuPressure;
 import io.tidemark.reader.schedule.SnapshotGate;
 import io.tidemark.reader.schedule.WorkerPool;
 import io.tidemark.storage.ObjectStore;
@@ -107,9 +108,11 @@ public final class ReaderServer implements AutoCloseable {
     }
 
     private void runProgressLoop() {
+        CpuPressure cpuPressure = new CpuPressure();
         while (!isClosed) {
             try {
                 publishProgress();
+                cpuPressure.updateWorkers(workers, System.nanoTime());
             } catch (RuntimeException | Error e) {
                 LOG.error("Cannot publish the reader's progress", e);
             }

@@ -13,7 +13,7 @@ import java.time.Duration;
  * <p>Shedding shortens the wait for the {@link ReadLimit}, and never changes that limit.
  */
 class ReadGroup {
-    private static final long SHEDDING_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long SHEDDING_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** A backlog must keep the cluster busy for this long before the completion rate shows its capacity. */
     private static final long MIN_BACKLOG_NANOS = Duration.ofMillis(200).toNanos();

@@ -32,13 +32,13 @@ public final class QueryTree implements AutoCloseable {
     private static final int MAX_UNBATCHED_READER_COUNT = 4;
 
     /** Up to this many open queries, as of a few sequential clients, each is sent at once. */
-    private static final int MAX_UNBATCHED_QUERY_COUNT = 8;
+    private static final int MAX_UNBATCHED_QUERY_COUNT = 24;
 
     /** Each further open query extends the window's interval by this much. */
-    private static final long INTERVAL_NANOS_PER_QUERY = 125_000;
+    private static final long INTERVAL_NANOS_PER_QUERY = 60_000;
 
     /** A read waits for half of this in each of its rounds. */
-    private static final long MAX_LOAD_INTERVAL_NANOS = 6_000_000;
+    private static final long MAX_LOAD_INTERVAL_NANOS = 5_000_000;
 
     private final Scheduler scheduler;
     private final ResultQuota resultQuota;

@@ -29,6 +29,10 @@ final class FairCallQueue {
     /** The work of one thread in one batch. A longer scan gets more threads, and other work is divided into batches. */
     static final long TARGET_BATCH_NANOS = Duration.ofMillis(10).toNanos();
 
+    /** The work of one thread in one scan while the machine has idle cores. */
+    private static final long MIN_SCAN_SHARE_NANOS = Duration.ofMillis(3).toNanos();
+
+    /** Applies at full CPU pressure. */
     static final long MAX_SCAN_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
     /** The interval between scans grows only while searches arrive faster than one in this time. */
@@ -58,6 +62,7 @@ final class FairCallQueue {
                     .thenComparingLong(flow -> flow.sequenceNumber));
 
     private final List<CallBatch> runningBatches = new ArrayList<>();
+    private double cpuPressure = 1;
     private int runningThreadCount;
     private long queuedWorkNanos;
     private long freeHeapBytes;
@@ -73,6 +78,15 @@ final class FairCallQueue {
     /** Long calls get at most {@code coreCount + 1} workers. Of the others, 3 are for calls that turn out to be long. */
     int getWorkerCount() {
         return 2 * coreCount + 4;
+    }
+
+    /** At a lower {@link CpuPressure}, scans start sooner and get more threads. */
+    void setCpuPressure(double cpuPressure) {
+        this.cpuPressure = cpuPressure;
+    }
+
+    private long scaleByPressure(long idleNanos, long busyNanos) {
+        return idleNanos + (long) (cpuPressure * (busyNanos - idleNanos));
     }
 
     /** Returns false if the call's flow would hold more memory than remains for all others. */
@@ -148,7 +162,8 @@ final class FairCallQueue {
             long intervalNanos = Math.min(
                     (batch.calls.size() - 1) * SCAN_INTERVAL_NANOS_PER_CALL,
                     SCAN_INTERVAL_PER_THREAD_TIME * threadNanos);
-            flow.nextScanNanos = batch.startNanos + Math.min(MAX_SCAN_INTERVAL_NANOS, intervalNanos);
+            flow.nextScanNanos =
+                    batch.startNanos + Math.min(scaleByPressure(0, MAX_SCAN_INTERVAL_NANOS), intervalNanos);
         }
         chargeFlow(flow, threadNanos - batch.expectedNanos);
         retireIdleFlow(flow);
@@ -213,13 +228,15 @@ final class FairCallQueue {
         List<Call> calls = takeCalls(flow, expiringCalls, nowNanos);
         int threadCount = flow.key.kind() == CallFlow.Kind.VECTOR_SEARCH
                 ? Math.clamp(
-                        Math.ceilDiv(flow.estimateNanos(calls.size()), TARGET_BATCH_NANOS),
+                        Math.ceilDiv(
+                                flow.estimateNanos(calls.size()),
+                                scaleByPressure(MIN_SCAN_SHARE_NANOS, TARGET_BATCH_NANOS)),
                         1,
                         countLendableThreads(flow))
                 : 1;
         CallBatch batch = new CallBatch(flow, calls, expiringCalls, threadCount, nowNanos);
         chargeFlow(flow, batch.expectedNanos);
-        flow.nextScanNanos = nowNanos + MAX_SCAN_INTERVAL_NANOS;
+        flow.nextScanNanos = nowNanos + scaleByPressure(QUANTUM_NANOS, MAX_SCAN_INTERVAL_NANOS);
         flow.runningThreadCount += threadCount;
         runningThreadCount += threadCount;
         runningBatches.add(batch);

@@ -103,6 +103,15 @@ public final class WorkerPool implements AutoCloseable {
         }
     }
 
+    void setCpuPressure(double cpuPressure) {
+        lock.lock();
+        try {
+            queue.setCpuPressure(cpuPressure);
+        } finally {
+            lock.unlock();
+        }
+    }
+
     public void fillReport(NodeReport.Builder report) {
         lock.lock();
         try {

@@ -51,12 +51,14 @@ class FairCallQueueTest {
     }
 
     @Test
-    void vectorBatchesGrowWithTheLoadAlthoughCoresAreIdle() {
+    void vectorBatchesGrowWithTheLoadAndTheCpuPressure() {
         queue = createQueue(8);
         assertThat(measureBatchSize(200)).isEqualTo(1);
         assertThat(measureBatchSize(2_000)).isBetween(39, 41);
         assertThat(measureBatchSize(8_000)).isEqualTo(64);
         assertThat(measureBatchSize(200)).isEqualTo(1);
+        queue.setCpuPressure(0);
+        assertThat(measureBatchSize(2_000)).isBetween(3, 6);
     }
 
     /** Returns the size of the last batch of one second. A batch costs 2 ms, and 0.1 ms for each search. */

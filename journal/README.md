@@ -18,6 +18,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Every write of the clients has a commit deadline](default-commit-deadline.md)
 - [Bytes and CPU time for each change](write-bytes.md)
 - [The cost of a write](write-cost.md)
+- [The cost of a change and of a fetch](cost-of-a-change.md)
 - [Write credits](write-credits.md)
 - [The write path: fixed cost, latency and throughput](write-path-cost.md)
 - [Write latency on a saturated machine](write-tail-latency.md)

@@ -26,7 +26,7 @@ public final class MergePolicy {
     private static final double OLDEST_SIZE_RATIO = 3;
     /**
      * With this many rows for each collection of a segment, the fixed cost of a source is small beside a query's other work, and the bytes that
-     * merges move through the object store matter more. See journal/write-bytes.md.
+     * merges move through the object store matter more. See journal/cost-of-a-change.md.
      */
     private static final long LARGE_PARTITION_SIZE = 4_000_000;
 

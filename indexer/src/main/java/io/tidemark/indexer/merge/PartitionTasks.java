@@ -71,11 +71,12 @@ public final class PartitionTasks {
 
     /** Segments that are newer than a running merge or a damaged segment can be merged, so they do not pile up. */
     public Optional<MergePolicy.Merge> selectMerge(List<SegmentInfo> segments, Retention retention, boolean isLazy) {
+        // A bulk-loaded segment can have through_ts 0.
         long mergingThroughTs = segments.stream()
                 .filter(segment -> segment.getExpiresTs() == 0 && isUnavailable(segment))
                 .mapToLong(SegmentInfo::getThroughTs)
                 .max()
-                .orElse(0);
+                .orElse(-1);
         List<SegmentInfo> candidates = segments.stream()
                 .filter(segment -> segment.getExpiresTs() == 0
                         ? segment.getThroughTs() > mergingThroughTs
@@ -85,7 +86,7 @@ public final class PartitionTasks {
         return (isLazy
                         ? MergePolicy.selectLazyMerge(candidates, retention)
                         : MergePolicy.selectMerge(candidates, retention))
-                .map(merge -> new MergePolicy.Merge(merge.inputs(), merge.includesOldest() && mergingThroughTs == 0));
+                .map(merge -> new MergePolicy.Merge(merge.inputs(), merge.includesOldest() && mergingThroughTs < 0));
     }
 
     /**

@@ -87,7 +87,8 @@ indexer's downloads of inputs above 524,288 rows.
 The chosen rule adds only small segments. A plain 0.5 doubles the rows in segments below 1M rows, and the vector lane has no lists in most of those. It applies from 4M rows a collection, where a source's fixed cost
 should be a few percent of a query. **Neither that cost nor the bytes were measured on a real partition.** 6 kB needs text that is not rewritten with its segment.
 
-The largest merge is still the whole partition. A cap on a segment's size needs a rewrite that drops the rows which newer segments have ended, and repair and erasure assume that a segment follows from its inputs.
+A reader installs one replacement of 512 MiB or more at a time, so its disk needs space for only one more partition. The largest merge is still the whole partition.
+A cap on a segment's size needs a rewrite that drops the rows which newer segments have ended, and repair and erasure assume that a segment follows from its inputs.
 
 ## Not done
 

@@ -48,6 +48,7 @@ final class Replica {
     private final PartitionOptions options;
     private final VerifiedStore store;
     private final BackgroundBudget budget;
+    private final LargeInstallationGate installationGate;
     private final Path segmentDirectory;
     private final PartitionIndex index;
     private final DeltaCheckpoint checkpoint;
@@ -79,6 +80,7 @@ final class Replica {
             ClusterView view,
             VerifiedStore store,
             BackgroundBudget budget,
+            LargeInstallationGate installationGate,
             PartitionOptions options,
             Path segmentDirectory,
             Path runDirectory,
@@ -89,6 +91,7 @@ final class Replica {
         this.options = options;
         this.store = store;
         this.budget = budget;
+        this.installationGate = installationGate;
         this.segmentDirectory = segmentDirectory;
         this.lossTs = view.getManifest(partition).getLossTs();
         this.previousRunDirectory = previousRunDirectory;
@@ -290,7 +293,7 @@ final class Replica {
                 return;
             }
             restoreRuns(manifest.getFlushedTs());
-            installManifest(manifest);
+            installationGate.runInstallation(sumReplacedBytes(manifest), () -> installManifest(manifest));
             lacksDiskSpace = false;
             installation.recordEnd();
         } catch (IOException | RuntimeException | Error e) {
@@ -356,10 +359,24 @@ final class Replica {
         return previousRunDirectory != null;
     }
 
-    private void installManifest(PartitionManifest manifest) throws IOException {
-        Set<String> keys = listRequiredObjects(manifest.getSegmentsList()).stream()
+    private Set<String> listRequiredKeys(PartitionManifest manifest) {
+        return listRequiredObjects(manifest.getSegmentsList()).stream()
                 .map(SegmentObject::getKey)
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns the size of the installed segment files that {@code manifest} does not have. */
+    private long sumReplacedBytes(PartitionManifest manifest) {
+        Set<String> keys = listRequiredKeys(manifest);
+        return index.listFiles().entrySet().stream()
+                .filter(file -> file.getKey().startsWith(segmentDirectory)
+                        && !keys.contains(String.valueOf(file.getKey().getFileName())))
+                .mapToLong(file -> file.getValue().getSizeBytes())
+                .sum();
+    }
+
+    private void installManifest(PartitionManifest manifest) throws IOException {
+        Set<String> keys = listRequiredKeys(manifest);
         // Deleting first frees a full disk of abandoned downloads. Installed segments stay mapped.
         store.getCache(segmentDirectory).retainObjects(keys::contains);
         if (installedVersion == NOT_LOADED) {

@@ -111,6 +111,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
     private final SearchLoad searchLoad;
     private final BackgroundBudget budget;
+    private final LargeInstallationGate installationGate = new LargeInstallationGate();
     private final CacheErasureTracker erasureTracker;
     private final EventLoop erasureLoop = new EventLoop("reader-erasure");
     private final Stopwatch uptime = Stopwatch.createStarted();
@@ -290,6 +291,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 view,
                 store,
                 budget,
+                installationGate,
                 options,
                 segmentDirectory.resolve(Integer.toString(partition)),
                 runDirectory.resolve(partition + "-" + replicaSequence++),

@@ -19,6 +19,7 @@ import io.tidemark.index.spi.RowVersion;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.vector.code.VectorSpace;
 import io.tidemark.index.vector.kernel.VectorKernelsTest;
+import io.tidemark.index.vector.search.ScanSchedulerTest;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.charset.StandardCharsets;
@@ -45,6 +46,7 @@ final class VectorWidthTest {
             TileKernelsTest.class,
             RangeKernelsTest.class,
             VectorKernelsTest.class,
+            ScanSchedulerTest.class,
             BatchSplitTest.class);
 
     @Test

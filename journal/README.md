@@ -75,6 +75,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Vector lane](vector-lane.md)
 - [Vector codes for every CPU](vector-codes.md)
 - [A vector rule for the collection's top hits](vector-rule.md)
+- [Vector scans with a query in each lane](query-lanes.md)
 - [Filters whose cost follows the candidates](attribute-index.md)
 - [Checking filter types](field-types.md)
 - [Sorting every attribute type](sort-order.md)

@@ -57,6 +57,7 @@ Bit-sliced codes would need about as many instructions a row as a full group (ca
 | | 32 | 3,221 (2,869-3,530) | 2,459 (1,946-2,986) | 0.78 |
 | 15M of 3B | 32 | 5,235 (4,591-5,773) | 4,762 (4,152-5,044) | 0.90 |
 | | 128 | 4,671 (4,175-4,878) | 4,174 (3,713-4,331) | 0.89 |
+| The same with VBMI | 128 | 1,819 (1,672-2,064) | 1,774 (1,562-2,388) | 0.98 |
 | 30,000 synthetic client vectors of 384 components | 32 | 413 (301-482) | 224 (156-255) | 0.54 |
 | The same of 1,536 | 32 | 1,428 (1,282-1,650) | 708 (562-762) | 0.47 |
 
@@ -87,4 +88,5 @@ It is the counts: 26,000 candidates and 9,300 scored rows, against 4,900 and 2,9
 
 - At 15M a query scans 38,000 to 60,000 of 234,000 blocks, and a group would scan nearly all. Tables built for each list from only its queries would take about 0.6 to 0.7 of the scan time (calculated).
 - A batch of 32 on 15M has 6 ms of scanning for each of 28 threads. Before and after that, one query's filter set-up or scoring often takes 5 to 10 ms on one thread, so batches must overlap to fill the cores.
+  On 28 Zen 3 cores, `benchmarks/full-reader` held only 2,444 searches/s within its p99, with 7.6 cores busy (one run, before the scalar sums).
 - The reader's warm-up forms no group, so the first large batch compiles these kernels.

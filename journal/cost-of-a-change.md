@@ -39,6 +39,7 @@ These are single runs, and the machine's speed varied by 20% between them.
 
 A file that fits into the budget is read into huge pages when it is opened, outside all locks. One flag then stands for all of its block bits. A read tests it before and after
 an unchecked load; the first deactivation of any extent clears it for good. Pinning such files would need no test at all, but idle files would then keep the budget from busy ones.
+In a `real-text` cluster, searches now spend 6.7% of a keyword reader in these reads, with their cache misses.
 Stored text is loaded only while half of the budget stays free. `MADV_NOHUGEPAGE` follows the load, because the kernel would otherwise fill the holes that eviction leaves.
 
 **A quarter of the index resident is still slow.** With `index_memory_mib=48`, 150 queries/s on 8 cores had no refusal and a p99 of 154 ms. A query cost the keyword readers 4.1 core-ms and the
@@ -90,8 +91,14 @@ should be a few percent of a query. **Neither that cost nor the bytes were measu
 A reader installs one replacement of 512 MiB or more at a time, so its disk needs space for only one more partition. The largest merge is still the whole partition.
 A cap on a segment's size needs a rewrite that drops the rows which newer segments have ended, and repair and erasure assume that a segment follows from its inputs.
 
+## JVM options: unchanged
+
+One `tenants` run gave keyword readers the JVM's full inlining and all readers a tenuring threshold of 1. After a minute of load, C2 still took 16% of a keyword reader instead of 3%, and the lane cost
+526 core-µs a query against 479 at a slightly earlier commit. The collector's samples stayed the same. Full inlining may pay after a longer warm-up; that was not measured in a cluster.
+
 ## Not done
 
+- In overloaded clusters, flushes were committed up to about 10 s late, before these changes and after them. Whether they waited for a CPU or for the shared disk is not known.
 - With 200 partitions, the indexer takes 0.4 cores, because each flush rewrites the partition's small segment. A further source would cost every query more, and `flush_interval` bounds the time between flushes.
 - A reader verifies a download, verifies it again when it opens it, and then loads it. One pass would do.
 - The broker could embed a text once and put the 64 bytes into the log, which would save two of three embeddings.

@@ -14,3 +14,6 @@ compares whole searches with the naive scorer on corpora with such words. Withou
 failed. With it, 30 seeds pass. The earlier corpora drew words from one skewed distribution, which puts no word in every document.
 
 **Cost.** One integer maximum for each vector of postings; not timed by itself. No stored data was wrong.
+
+**Later.** The kernel now adds `weight * (gain - 1)`, which is never negative, to the summand of one occurrence, so it needs no clamp.
+`DecodeKernelsTest` compares it with the exact gain in float64.

@@ -6,7 +6,7 @@
  * <p>Invariant: a row is skipped only if its upper bound is below the final k-th score, or if it loses a tie on id. Costs and
  * estimates only choose between plans with the same result.
  *
- * <p>Threading: a scan belongs to the calling thread, which retains about 1.3 MB of buffers.
+ * <p>Threading: a scan belongs to the calling thread, which retains about 2.1 MB of buffers.
  */
 @NullMarked
 package io.tidemark.index.keyword.scan;

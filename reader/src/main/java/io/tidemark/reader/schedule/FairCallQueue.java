@@ -194,12 +194,12 @@ final class FairCallQueue {
         if (flow.hasLongCalls() && !hasWorkerForLongCalls(flow)) {
             return NO_WORK;
         }
-        if (flow.key.sharesScan() && flow.entries.size() >= computeBatchLimit(flow)) {
-            // A second full batch uses the cores during the serial phases of the first.
-            return flow.runningThreadCount < 2 * coreCount - 1 ? 0 : NO_WORK;
-        }
-        if (flow.runningThreadCount >= coreCount) {
+        // A second scan uses the cores during the serial phases of the first.
+        if (flow.runningThreadCount >= (flow.key.sharesScan() ? 2 * coreCount - 1 : coreCount)) {
             return NO_WORK;
+        }
+        if (flow.key.sharesScan() && flow.entries.size() >= computeBatchLimit(flow)) {
+            return 0;
         }
         long threadDelayNanos = hasFreeThread ? 0 : flow.entries.element().enqueueNanos() + QUANTUM_NANOS - nowNanos;
         long scanDelayNanos = flow.key.sharesScan() ? flow.nextScanNanos - nowNanos : 0;

@@ -101,6 +101,20 @@ class FairCallQueueTest {
     }
 
     @Test
+    void twoScansOverlapOnAllCores() {
+        queue = createQueue(4);
+        offerCalls(1, VECTOR, 1);
+        runBatch(2 * MS);
+        for (int i = 0; i < 2; i++) {
+            offerCalls(1, VECTOR, 40);
+            assertThat(startBatch().threadCount).isEqualTo(4);
+            nowNanos += FairCallQueue.MAX_SCAN_INTERVAL_NANOS;
+        }
+        offerCalls(1, VECTOR, 40);
+        assertThat(queue.getDelayNanos(nowNanos)).isEqualTo(NO_WORK);
+    }
+
+    @Test
     void shortCallsOfManyCollectionsShareOneThread() {
         queue = createQueue(8);
         for (int collectionId = 0; collectionId < 10; collectionId++) {

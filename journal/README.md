@@ -102,6 +102,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Admission control: a limit that does not sink](admission.md)
 - [The read queue](read-queue.md)
 - [Reader scheduling](reader-scheduling.md)
+- [A batch stays whole](whole-batches.md)
+- [One load rule](load-rule.md)
 - [The background budget](background-budget.md)
 - [CPU quotas in containers](cpu-quotas.md)
 - [Stalled HTTP clients](stalled-clients.md)

@@ -20,8 +20,6 @@ and D numbers are disagreements between documents.
 | A mixed batch counts as its first collection's upload; also [`mixed_batch_uploads_refuse_scan`](bugs/mixed-batch-uploads-refuse-scan.md) | `BatchUploadTest` | [entry](bugs/batch-uploads-share-one-quota.md) |
 | K51: an import delays other searches | `SearchBesideImportTest` | [entry](bugs/k51-import-delays-searches.md) |
 | K50, the rest: very large responses in a heap below 1 GiB | `MemoryBudgetTest` | [entry](bugs/k50-shared-response-memory.md) |
-| K66, K67; the cause is shown in simulation only, and two fixes failed | `ReadQueueTest` | [entry](bugs/k66-shedding-sustains-itself.md) |
-| K41: refusals after an outage; shown in simulation | `ReadQueueTest` | [entry](bugs/k41-refusals-after-an-outage.md) |
 | K49, the rest: `large_writes_refused_on_slow_cores`; intermittent, and no fix was attempted | `LimitsTest` | [entry](bugs/k49-concurrent-large-writes.md) |
 | `waiting_results_hold_permit`, the rest: a reader that stalls before the repeated query | `WaitingSearchPermitTest` | [entry](bugs/waiting-results-hold-permit.md) |
 | `returned_indexer_stops_flushes`, the rest: two indexers with one name and one address | `IndexerTest` | [entry](bugs/returned-indexer-stops-flushes.md) |
@@ -298,6 +296,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 
 | Bug | Journal |
 |---|---|
+| K66, K67, and K41 after an outage, as far as `ReadQueueTest` simulates them | [entry](load-rule.md) |
 | `store_copy_outlasts_erasure_delay`: `backup` completes such a copy; one made by hand can still lack segments | [entry](backup-and-recover.md) |
 | An interrupted `recover` served part of a collection, and `--overwrite` mixed histories | [entry](backup-and-recover.md) |
 | Text conditions emptied the vector window; a lane of weight 0 added hits; a listing ended after 100 matches | [entry](hybrid-conditions.md) |

@@ -1,4 +1,4 @@
-# Shedding sustains itself below the capacity (K66, K67, open)
+# Shedding sustains itself below the capacity (K66, K67)
 
 **Found by** [runs of `benchmarks/fan-out`](../scenario-runs-of-0.5.0.md), in which 16% to 48% of the searches failed at rates that other trials answered.
 
@@ -36,3 +36,5 @@ K67 was recorded on an earlier build and not compared with 0.3.0 again; its test
 | Always 40 ms | Passed every simulation, but the table above shows no clear gain. [An earlier measurement](../read-queue.md) of overload had a p99 of about 160 ms with a target of 20 ms and 125 ms with 10 ms, so it would probably worsen [K48](k48-commit-latency-in-overload.md). Not taken. |
 
 **Tests.** `ReadQueueTest.theSharedWindowStopsSheddingWhenSmallBatchesCostCapacity` and `aCollectionStopsSheddingWhenSmallBatchesCostCapacity`, both expected failures.
+
+**Fix.** [One load rule](../load-rule.md) later replaced this queue, and no test here is an expected failure any more.

@@ -1,0 +1,46 @@
+# One load rule
+
+## Problem
+
+[The read queue](read-queue.md) followed the queueing delay that readers reported. Shedding lowered its target, so batches shrank and [refusals sustained themselves](bugs/k66-shedding-sustains-itself.md).
+The merged delay hid the slowest reader, and a deliberate wait for a batch counted as congestion. Failovers had no budget, so a backlog raised the vector calls to 1.56 a query.
+
+## Decision
+
+The root's limit is the completion rate times a target latency. Readers report nothing, and six classes are gone.
+
+| Question | Choice | Why |
+|---|---|---|
+| Target | 150 ms; 50 ms while arrivals exceed the capacity | In an early model, no single target gave both full goodput and timely answers in overload. |
+| Capacity | The highest recent completion rate. It cannot fall under the lower target, and is measured again after 30 s. | With the current rate, the lower limit would confirm itself. |
+| Long round trips | A ping, which the peer's network thread answers | The least latency of recent reads rises under a standing queue, and cheap reads hide a search's three rounds. |
+| Start of shedding | The backlog exceeds half a timeout of capacity | Waiting for the first expiry answers over 1% of a minute's reads late (calculated). |
+| End of shedding | 1 s without a refusal | With 100 ms, an overload of 8% rebuilt its queue again and again, and had a median of 385 ms. |
+| Retries | One budget in queries; only a dead stream, or a merger that reports its own failure, is exempt | |
+
+Readers still drop a long call that would expire while it runs. Otherwise each call of a standing queue starts just before its deadline.
+
+## Evidence
+
+`ReadQueueTest` already reproduced the collapse, as three expected failures; they pass now, and its other simulations keep their limits. The simulation of the query tree
+got tests of the retry budget and the primaries, but no CPU model.
+
+| Single runs on real processes | Result |
+|---|---|
+| `benchmarks/failure surge`, 300,000 documents, an assumed goodput of 1,200, on a busy machine | No refusal from 2 s after the pause or the surge. The surge had 62% refusals. |
+| 6,000 queries/s with their writes, on 8 cores that hold about 2,000 | 2,400 answers a second, with a mean of about 100 ms in the broker's stages |
+| `benchmarks/failure overload`, while other jobs left the cluster 2 cores | Half of the assumed goodput answered; all latency gates and `refusal_code` failed. It says little. |
+| `benchmarks/fan-out`, 4 brokers, on the same machine | 18% refused at 1,000 queries/s, at 5 broker core-ms a query |
+
+## Wrong guesses
+
+- A common limit of at least 48 let 48 reads of a stalled reader block an idle broker. It is now at least 256 unless completed reads are slow.
+- I first took the round trip from delivery reports that travel with results. A vector reader sends those once a batch, so the estimate could include that interval.
+- A change of the simulation's random stream exposed two faults: a cold reader's copy of a batch had no timeout, and the budget could refuse the failover from a merger without readers.
+
+## Open
+
+- An overload of under 15% keeps the higher target, so its answers take over 150 ms.
+- Mergers keep their own timeouts for suspicion (`HeartbeatJitter`), and a root that is itself paused for 300 ms takes its peers for silent.
+- A result that is too large is still discarded and requested again with a permit.
+- The warm-up changes no document, so the readers' write path is cold when a cluster becomes ready.

@@ -67,6 +67,9 @@ public abstract class InboundStream {
         }
         cancelled.forEach(InboundBatch::markCancelled);
         acceptBatches(batches, message);
+        if (message.getIsPing()) {
+            sendState();
+        }
     }
 
     /** Cancels the pending batches. */

@@ -43,7 +43,7 @@ public class Peer implements BatchTarget {
     private final Map<Long, SentBatch> pendingBatches = new LinkedHashMap<>();
     private final Map<Long, BatchRequest> unsentBatches = new LinkedHashMap<>();
     private final List<Long> unsentCancellations = new ArrayList<>();
-    private final RoundTripEstimate roundTrip = new RoundTripEstimate();
+    private final RoundTripEstimate roundTrip;
     private boolean isOpen;
     private long sentBatchCount;
     private long deliveredBatchCount;
@@ -79,6 +79,7 @@ public class Peer implements BatchTarget {
     public Peer(NodeInfo node, Role role, Link.Factory links, Scheduler scheduler) {
         this.node = node;
         this.scheduler = scheduler;
+        roundTrip = new RoundTripEstimate(scheduler.readNanos());
         link = Suppliers.memoize(() -> links.createLink(role, node.getAddress(), this));
         lastContactNanos = scheduler.readNanos() - SILENCE_TIMEOUT_NANOS;
     }
@@ -232,7 +233,7 @@ public class Peer implements BatchTarget {
             sentBatchCount++;
         }
         if (message.getBatchesCount() > 0) {
-            roundTrip.recordSend(sentBatchCount, scheduler.readNanos());
+            message.setIsPing(roundTrip.tryStartPing(sentBatchCount, scheduler.readNanos()));
         }
         return message.build();
     }

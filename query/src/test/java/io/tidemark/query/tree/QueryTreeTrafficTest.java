@@ -170,6 +170,19 @@ class QueryTreeTrafficTest {
     }
 
     @Test
+    void theRoundTripExcludesTheReadersServiceTime() {
+        cluster.network.readerRoundTripNanos = SimulatedClock.toNanos(10);
+        cluster.listReaders().forEach(reader -> reader.extraDelayNanos = SimulatedClock.toNanos(25));
+        SimulatedBroker root = cluster.listBrokers().getFirst();
+        for (int i = 0; i < 100; i++) {
+            root.startRead(Lane.VECTOR);
+            cluster.clock.advanceTime(20);
+        }
+
+        assertThat(root.tree.getReaders().getRoundTripNanos() / 1e6).isBetween(10.0, 11.0);
+    }
+
+    @Test
     void anIdleTreeSendsBothLanesAtOnce() {
         SimulatedBroker root = cluster.listBrokers().getFirst();
         for (int i = 0; i < 20; i++) {

@@ -28,7 +28,7 @@ got tests of the retry budget and the primaries, but no CPU model.
 | Single runs on real processes | Result |
 |---|---|
 | `benchmarks/failure surge`, 300,000 documents, an assumed goodput of 1,200, on a busy machine | No refusal from 2 s after the pause or the surge. The surge had 62% refusals. |
-| 6,000 queries/s with their writes, on 8 cores that hold about 2,000 | 2,400 answers a second, with a mean of about 100 ms in the broker's stages |
+| 6,000 queries/s with their writes, on 8 cores that hold about 2,000 | 2,400 answers a second, with a mean of 97 ms in the broker's stages. With the ping and overlapping scans, 2,890 and 70 ms. The answers' p99 was not recorded. |
 | `benchmarks/failure overload`, while other jobs left the cluster 2 cores | Half of the assumed goodput answered; all latency gates and `refusal_code` failed. It says little. |
 | `benchmarks/fan-out`, 4 brokers, on the same machine | 18% refused at 1,000 queries/s, at 5 broker core-ms a query |
 

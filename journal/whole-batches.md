@@ -27,7 +27,7 @@ are this work's alone. The two rows marked * differ in nothing else.
 | No split between replicas of one machine * | 1,800 | 37 | 1,353; 949 | 41; 83 |
 | Keyword batches paced too * | 1,800 | 39 | 1,384; 986 | 45; 184 |
 | Waiting by CPU pressure, without that | 2,200 | 56 | 1,321; 1,020 | 60; 211 |
-OVERLAP
+| Two scans overlap | 2,200 | 40 | 1,228; 857 | 41; 107 |
 
 ## What failed
 
@@ -36,7 +36,7 @@ OVERLAP
 - **Replicas of one machine split their batches**, because a JVM there is told that it has half of the cores, and so reported twice its CPU use.
 - **Pacing keyword batches** raised them from 5 to 13 queries and saved nothing. Its commit is "Pace keyword batches under load".
 - **Waiting by rate alone** raised the median from 10 to 25 ms at 1,000 queries/s on 100,000 documents, with 3.3 of 8 cores busy. A full reader failed its latency gate
-  at 2,556 searches/s with a quarter of its cores busy. Waiting now follows the machine's idle time.
+  at 2,556 searches/s with a quarter of its cores busy. Waiting now follows the machine's idle time. Neither case was timed again; on `tenants` the median fell from about 20 ms back to 11.
 - **The root's window gained nothing measurable on `tenants`:** 2,171 core-µs before and 2,194 after, at 3,000 queries/s. It therefore starts at 24 open queries, not 8.
 
 The reuse of a wide snapshot selection for 10 ms was not timed by itself.

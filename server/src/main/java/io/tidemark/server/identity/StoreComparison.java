@@ -2,6 +2,7 @@ package io.tidemark.server.identity;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
@@ -87,8 +88,8 @@ final class StoreComparison {
     boolean canRebuildFromLog(List<String> keys) throws IOException {
         Set<String> remainingKeys = new HashSet<>(keys);
         for (PartitionManifest manifest : ControllerCalls.awaitResult(controller.fetchManifests())) {
-            // Patches from before an accepted loss cannot be replayed.
-            long oldestTs = Math.max(view.getLogTruncatedTs(), manifest.getLossTs());
+            // Patches from before an accepted loss cannot be replayed, and the log has no bulk-loaded row.
+            long oldestTs = Longs.max(view.getLogTruncatedTs(), manifest.getLossTs(), manifest.getLoadTs());
             List<SegmentInfo> segments = manifest.getSegmentsList().stream()
                     .filter(segment -> segment.getAfterTs() >= oldestTs)
                     .toList();

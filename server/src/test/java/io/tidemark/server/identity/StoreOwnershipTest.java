@@ -15,9 +15,12 @@ import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.BeginAttempt;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.EditManifests;
+import io.tidemark.api.proto.LoadPhase;
+import io.tidemark.api.proto.LoadTaskReport;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.controller.ControllerServer;
 import io.tidemark.controller.RemoteControllerClient;
@@ -214,6 +217,40 @@ class StoreOwnershipTest {
                 .join();
 
         verifyRefusals(store, "stale copy", "primary:9000");
+    }
+
+    @Test
+    void theLogCompletesNoCopyThatLacksABulkLoad() throws Exception {
+        putObject(openForWriting(own, store));
+        Path copy = copyStore();
+        Command.Builder command = Command.newBuilder();
+        command.getCreateCollectionBuilder()
+                .setName("loaded~0")
+                .setTtlMs(60_000)
+                .setLoadInputCount(1);
+        long collectionId =
+                own.submitCommand(command.build()).join().getCollection().getId();
+        SegmentInfo segment = SegmentInfo.newBuilder()
+                .setName("a1-p0-1")
+                .addCollectionIds(collectionId)
+                .addFiles(SegmentFile.newBuilder().setExtension("rows"))
+                .build();
+        command.getUpdateLoadBuilder()
+                .setCollectionId(collectionId)
+                .setWorkerId(1)
+                .setMaxBuildCount(1)
+                .addReports(LoadTaskReport.newBuilder().setIsFinished(true))
+                .addReports(LoadTaskReport.newBuilder()
+                        .setPhase(LoadPhase.LOAD_BUILDING)
+                        .setIsFinished(true)
+                        .setSegment(segment));
+        // Each heartbeat finishes the task that the previous one was assigned.
+        for (int heartbeat = 0; heartbeat < 3; heartbeat++) {
+            own.submitCommand(command.build()).join();
+        }
+        MoreFiles.deleteRecursively(store, RecursiveDeleteOption.ALLOW_INSECURE);
+
+        verifyRefusals(copy, "stale copy", "a1-p0-1.rows");
     }
 
     @Test

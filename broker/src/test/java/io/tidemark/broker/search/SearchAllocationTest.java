@@ -53,12 +53,15 @@ class SearchAllocationTest {
                 .isBetween(1L, 100L * attributeCount);
     }
 
-    /** The first run loads the classes. */
+    /** Returns the minimum of several runs, because the JVM also allocates on this thread when it links or compiles code. */
     private static long measureAllocation(Runnable task) {
-        task.run();
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-        long startBytes = threads.getCurrentThreadAllocatedBytes();
-        task.run();
-        return threads.getCurrentThreadAllocatedBytes() - startBytes;
+        long minBytes = Long.MAX_VALUE;
+        for (int run = 0; run < 5; run++) {
+            long startBytes = threads.getCurrentThreadAllocatedBytes();
+            task.run();
+            minBytes = Math.min(minBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
+        }
+        return minBytes;
     }
 }

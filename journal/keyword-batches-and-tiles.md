@@ -28,6 +28,7 @@ comparable, and differences of 2% are noise.
 | Unfiltered, 2 or 3 words | 377 | **412** |
 
 The last row is a loss. A second run showed 6%, and none of three planner and prefetch constants explained it.
+With AVX-512, `real-text` fell from 1,345 to 1,266 (one run).
 
 ## Each change
 

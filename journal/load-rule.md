@@ -30,6 +30,8 @@ got tests of the retry budget and the primaries, but no CPU model.
 | `benchmarks/failure surge`, 300,000 documents, an assumed goodput of 1,200, on a busy machine | No refusal from 2 s after the pause or the surge. The surge had 62% refusals. |
 | 6,000 queries/s with their writes, on 8 cores that hold about 2,000 | 2,400 answers a second, with a mean of 97 ms in the broker's stages. With the ping and overlapping scans, 2,890 and 70 ms. The answers' p99 was not recorded. |
 | `benchmarks/failure overload`, while other jobs left the cluster 2 cores | Half of the assumed goodput answered; all latency gates and `refusal_code` failed. It says little. |
+| The same with 200,000 documents on 12 shared cores | It answered all 4,200 queries/s for over 30 s, and then slowed, probably because of other jobs. The three latency gates failed; the p99 of answers was 644 ms. |
+| `benchmarks/failure reader-kill`, 200,000 documents, 980 queries/s, on the same machine | Passed: no refusal, and a p99.9 of 143 ms |
 | `benchmarks/fan-out`, 4 brokers, on the same machine | 18% refused at 1,000 queries/s, at 5 broker core-ms a query |
 
 ## Wrong guesses
@@ -40,7 +42,7 @@ got tests of the retry budget and the primaries, but no CPU model.
 
 ## Open
 
-- An overload of under 15% keeps the higher target, so its answers take over 150 ms.
+- An overload of under 15% keeps the higher target, so its answers take over 150 ms. So does a loss of capacity at a constant load, until the remembered capacity has decayed.
 - Mergers keep their own timeouts for suspicion (`HeartbeatJitter`), and a root that is itself paused for 300 ms takes its peers for silent.
 - A result that is too large is still discarded and requested again with a permit.
 - The warm-up changes no document, so the readers' write path is cold when a cluster becomes ready.

@@ -182,6 +182,56 @@ test("a collection with text fields shows them, and searches only the selected o
   assert.match(await page.locator("#keyword-lane").innerText(), /Select a field/);
 });
 
+test("a hit shows every text field with its own highlights, closed and open", async (context) => {
+  const filler = " lorem ipsum".repeat(30);
+  const texts = { subject: "<i>Kettle", body: `😀 Refund${filler}`, reply: `REFUND${filler}`, notes: "no refund" };
+  await fixture.callApi("PUT", "/v1/collections/marked", { text_fields: { subject: 1, body: 1, reply: 1, notes: 1 } });
+  await fixture.writeDocuments("marked", { upserts: [{ id: "a", texts }] });
+  const page = await fixture.openPage(context);
+  await page.goto(fixture.url);
+  await submitSearch(page, "marked", "refund");
+  const hit = page.locator("#keyword-lane .hit");
+  const listVisibleMarks = (/** @type {string} */ selector) =>
+    hit
+      .locator(selector)
+      .evaluateAll((fields) =>
+        fields.map((field) =>
+          [...field.querySelectorAll(".field-name, mark")]
+            .filter((node) => node.getBoundingClientRect().top < field.getBoundingClientRect().bottom)
+            .map((node) => node.textContent),
+        ),
+      );
+  const expected = [["subject"], ["body", "Refund"], ["reply", "REFUND"], ["notes", "refund"]];
+  assert.deepEqual(await listVisibleMarks(".snippet"), expected);
+  await hit.locator("summary").click();
+  await hit.locator(".commit").waitFor();
+  assert.deepEqual(await listVisibleMarks(".document-text"), expected);
+  assert.equal(await hit.locator("i").count(), 0);
+});
+
+test("a 1 MiB document is laid out in bounded chunks", async (context) => {
+  const text = `log ${"😀שa ".repeat(131_071)}`;
+  const attributes = Object.fromEntries(Array.from({ length: 256 }, (_, index) => [`a${index}`, "x".repeat(4096)]));
+  const page = await openConsole(context, "long", {});
+  await fixture.writeDocuments("long", { upserts: [{ id: "a", text, attributes }] });
+  await submitSearch(page, "long", "log");
+  const hit = page.locator("#keyword-lane .hit");
+  await hit.locator("summary").click();
+  await hit.locator(".commit").waitFor();
+  const characterCount = await hit.evaluate((node) => node.textContent.length);
+  assert.ok(characterCount < 50_000, `The hit has ${characterCount} characters`);
+
+  const body = hit.locator(".document-text");
+  await body.getByRole("button", { name: "Show more" }).click();
+  assert.equal(await body.textContent(), `${[...text].slice(0, 10_000).join("")}Show more`);
+  const attributeButton = hit.locator(".attributes > button");
+  for (let clickCount = 0; clickCount < 3; clickCount++) {
+    await attributeButton.click();
+  }
+  assert.deepEqual((await hit.locator("dt").allTextContents()).sort(), Object.keys(attributes).sort());
+  assert.equal(await attributeButton.count(), 0);
+});
+
 test("a page of another origin can neither write nor read", async (context) => {
   await fixture.callApi("PUT", "/v1/collections/guarded");
   const server = createServer((_request, response) => response.setHeader("Content-Type", "text/html").end("<body>"));

@@ -1,6 +1,7 @@
 // What the console shows as the cluster changes or fails. A fault that the page sees only in a response is injected there.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { after, test } from "node:test";
 import { listHitIds, startFixture, submitSearch, waitForResults, waitUntil } from "./fixture.js";
 
@@ -34,6 +35,70 @@ function refuseRequest(route, code) {
   const retryable = code === "unavailable";
   return route.fulfill({ status: retryable ? 503 : 403, json: { error: { code, message: "Refused", retryable } } });
 }
+
+/**
+ * Stops the page's clock, so that only `page.clock` runs its timers.
+ * @param {import("playwright-core").Page} page
+ */
+async function pauseClock(page) {
+  await page.clock.install({ time: 0 });
+  await page.clock.pauseAt(3600e3);
+  await page.reload();
+  await page.locator("#pins > *").first().waitFor();
+  await runScheduledSearch(page);
+}
+
+/**
+ * Advances a paused clock past the typing delay, and waits for the results.
+ * @param {import("playwright-core").Page} page
+ */
+async function runScheduledSearch(page) {
+  await page.locator("#results[aria-busy=true]").waitFor();
+  await page.clock.runFor(120);
+  await waitForResults(page);
+}
+
+/**
+ * Makes the page see a cluster whose timestamps have stopped, and returns the last one.
+ * @param {import("playwright-core").Page} page
+ * @param {string} name of the collection
+ */
+async function freezeLatestTs(page, name) {
+  const collection = await fixture.callApi("GET", `/v1/collections/${name}`);
+  const latestTs = collection.snapshot_ts;
+  const status = { ...(await fixture.callApi("GET", "/v1/status")), latest_ts: latestTs, gc_horizon_ts: 1 };
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await page.route(`**/v1/collections/${name}`, (route) => route.fulfill({ json: collection }));
+  await page.route("**/search", (route) =>
+    route.fulfill({ json: { snapshot_ts: route.request().postDataJSON().snapshot_ts, hits: [] } }),
+  );
+  return latestTs;
+}
+
+/** @param {import("playwright-core").Page} page */
+async function readSnapshotTs(page) {
+  return Number((await page.locator("#snapshot-detail").innerText()).split("snapshot_ts ")[1]);
+}
+
+test("an empty cluster offers no snapshot", async (context) => {
+  const page = await openConsole(context);
+  await waitForResults(page);
+  await page.locator(".partition").first().waitFor();
+  assert.equal(await page.locator("#snapshot-slider").isDisabled(), true);
+});
+
+test("an empty cluster shows a command that creates a collection", async (context) => {
+  const page = await openConsole(context);
+  await waitForResults(page);
+  assert.equal(await page.locator("#import-command").isVisible(), true);
+  const command = await page.locator("#import-command").innerText();
+  assert.ok(command.includes(fixture.url), command);
+  context.after(() => fixture.callApi("DELETE", "/v1/collections/tickets"));
+  execFileSync("bash", ["-c", command], { cwd: new URL("../..", import.meta.url), stdio: "pipe" });
+  await page.locator("#query").fill("refund");
+  await page.locator("#keyword-lane .hit-id").getByText("t-1").waitFor();
+  assert.equal(await page.locator("#import-command").isVisible(), false);
+});
 
 test("a failure is not shown as emptiness, and a first collection appears", async (context) => {
   const page = await openConsole(context);
@@ -201,4 +266,80 @@ test("the slider starts after the timestamps that a restart skipped", async (con
     await slider.press("Home");
     return (await request).postDataJSON().snapshot_ts === snapshot_ts;
   });
+});
+
+test("an open hit keeps its state while another lane retries", async (context) => {
+  const page = await openConsole(context, "retried", { text: `printer${"\nline".repeat(100)}` });
+  await page.route("**/search", (route) =>
+    route.request().postDataJSON().mode === "keyword" ? route.continue() : refuseRequest(route, "unavailable"),
+  );
+  await submitSearch(page, "retried", "printer");
+  const hit = page.locator("#keyword-lane .hit[data-id=a]");
+  await hit.locator("summary").click();
+  await hit.locator(".document-text").evaluate((node) => (node.scrollTop = 50));
+
+  await fixture.writeDocuments("retried", { upserts: [{ id: "better", text: "printer" }] });
+  await page.locator("#keyword-lane .hit[data-id=better]").waitFor();
+  assert.deepEqual(await listHitIds(page, "keyword"), ["better", "a"]);
+  assert.equal(await hit.locator("details[open] > summary:focus").count(), 1);
+  assert.equal(await hit.locator(".rank").innerText(), "2");
+  assert.equal(await hit.locator(".document-text").evaluate((node) => node.scrollTop), 50);
+
+  await fixture.writeDocuments("retried", { upserts: [{ id: "a", text: "printer repaired" }], deletes: ["better"] });
+  await page.locator("#keyword-lane .hit[data-id=better]").waitFor({ state: "detached" });
+  assert.deepEqual(await hit.locator("details[open] .document-text").allTextContents(), ["printer repaired"]);
+});
+
+test("Left always selects an earlier snapshot", async (context) => {
+  const page = await openConsole(context, "left");
+  await freezeLatestTs(page, "left");
+  await pauseClock(page);
+  for (let pressCount = 0; pressCount < 5; pressCount++) {
+    const previousTs = await readSnapshotTs(page);
+    await page.clock.runFor(700);
+    await page.locator("#snapshot-slider").press("ArrowLeft");
+    await runScheduledSearch(page);
+    const snapshotTs = await readSnapshotTs(page);
+    assert.ok(snapshotTs < previousTs, `snapshot_ts moved from ${previousTs} to ${snapshotTs}`);
+  }
+});
+
+test("Left starts from the results' snapshot, not from a newer status", async (context) => {
+  const page = await openConsole(context, "newer-status");
+  const answeredTs = await freezeLatestTs(page, "newer-status");
+  const json = { ...(await fixture.callApi("GET", "/v1/status")), latest_ts: answeredTs + 1e6, gc_horizon_ts: 1 };
+  await page.route("**/v1/status", (route) => route.fulfill({ json }));
+  await pauseClock(page);
+  await page.locator("#snapshot-slider").press("ArrowLeft");
+  await runScheduledSearch(page);
+  assert.ok((await readSnapshotTs(page)) < answeredTs);
+});
+
+for (const scope of ["cluster", "limited"]) {
+  test(`the slider selects no time after the last commit, with a ${scope} key`, async (context) => {
+    const page = await openConsole(context, `stalled-${scope}`);
+    const latestTs = await freezeLatestTs(page, `stalled-${scope}`);
+    if (scope === "limited") {
+      await page.route("**/v1/status", (route) => refuseRequest(route, "forbidden"));
+    }
+    await pauseClock(page);
+    await page.clock.runFor(10_000);
+    await page.locator("#snapshot-slider").fill("998");
+    await runScheduledSearch(page);
+    const snapshotTs = await readSnapshotTs(page);
+    assert.ok(snapshotTs <= latestTs, `snapshot_ts ${snapshotTs} is after latest_ts ${latestTs}`);
+  });
+}
+
+test("a notice marks a fixed snapshot, but not results that only aged", async (context) => {
+  const page = await openConsole(context, "fixed");
+  const notice = page.getByRole("status").getByText(/Fixed at \d\d:\d\d:\d\d/);
+  await page.locator("#snapshot-age").getByText(/s ago/).waitFor();
+  assert.equal(await notice.isVisible(), false);
+  await page.locator("#snapshot-slider").fill("1");
+  await page.locator("#snapshot-slider").press("ArrowRight");
+  await submitSearch(page, "fixed", "kettle");
+  assert.equal(await notice.isVisible(), true);
+  await page.locator("#snapshot-slider").press("End");
+  assert.equal(await notice.isVisible(), false);
 });

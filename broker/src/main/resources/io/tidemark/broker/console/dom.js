@@ -28,6 +28,25 @@ export function createElement(tagName, className, ...children) {
 }
 
 /**
+ * Appends the first chunk, and a button that appends the next. Laying out all of a large value would block the tab.
+ * @param {HTMLElement} parent
+ * @param {() => {nodes: (Node | string)[], hasMore: boolean}} renderNextChunk
+ */
+export function appendChunks(parent, renderNextChunk) {
+  const button = createElement("button", "more", "Show more");
+  const appendChunk = () => {
+    const { nodes, hasMore } = renderNextChunk();
+    button.before(...nodes);
+    if (!hasMore) {
+      button.remove();
+    }
+  };
+  button.addEventListener("click", appendChunk);
+  parent.append(button);
+  appendChunk();
+}
+
+/**
  * Replaces only the children that differ, so that a refresh keeps the focus and an open tooltip.
  * @param {HTMLElement} parent
  * @param {HTMLElement[]} children

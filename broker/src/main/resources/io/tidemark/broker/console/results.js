@@ -2,14 +2,22 @@
 
 /** @import { Highlight, Hit, Page } from "./api.js" */
 import { ApiError } from "./api.js";
-import { createElement, getElement } from "./dom.js";
+import { appendChunks, createElement, getElement } from "./dom.js";
 import { formatDateTime } from "./format.js";
 
 /** @typedef {"keyword" | "vector" | "hybrid"} Mode */
+/** @typedef {{name?: string, text: string, highlight: Highlight | undefined}} TextField */
 
 /** @type {Mode[]} */
 export const MODES = ["keyword", "vector", "hybrid"];
 export const SNIPPET_LENGTH = 150;
+/** In code points. */
+const TEXT_CHUNK_LENGTH = 5000;
+const ATTRIBUTE_PREVIEW_LENGTH = 300;
+const ATTRIBUTES_PER_CHUNK = 64;
+
+/** The hit that each list item shows. @type {WeakMap<Element, Hit>} */
+const hitsByItem = new WeakMap();
 
 /**
  * @param {Mode} mode
@@ -29,7 +37,57 @@ export function showOutcome(mode, outcome, elapsedMs) {
   } else if (outcome.hits.length === 0) {
     body.replaceChildren(createElement("p", "notice", "No hits at this snapshot."));
   } else {
-    body.replaceChildren(createElement("ol", "hits", ...outcome.hits.map((hit, index) => renderHit(hit, index, mode))));
+    showHits(body, outcome.hits, mode);
+  }
+}
+
+/**
+ * Updates the list in place, so that a retry keeps each hit's open state, scroll position and focus.
+ * @param {HTMLElement} body
+ * @param {Hit[]} hits
+ * @param {Mode} mode
+ */
+function showHits(body, hits, mode) {
+  const list = body.querySelector("ol") ?? createElement("ol", "hits");
+  if (!list.isConnected) {
+    body.replaceChildren(list);
+  }
+  const previousItems = [...list.querySelectorAll("li")];
+  const items = hits.map((hit, index) => {
+    const item = previousItems.find(({ dataset }) => dataset.id === hit.id) ?? createHitItem(hit.id);
+    item.querySelector("summary")?.replaceChildren(...renderSummary(hit, index, mode));
+    if (hitsByItem.get(item)?.commit_ts !== hit.commit_ts) {
+      item.querySelector(".document")?.remove();
+    }
+    hitsByItem.set(item, hit);
+    showDocumentIfOpen(item);
+    return item;
+  });
+  previousItems.filter((item) => !items.includes(item)).forEach((item) => item.remove());
+  items.forEach((item, index) => {
+    if (list.children[index] !== item) {
+      list.insertBefore(item, list.children[index] ?? null);
+    }
+  });
+}
+
+/** @param {string} id */
+function createHitItem(id) {
+  const details = createElement("details", "", createElement("summary", ""));
+  const item = createElement("li", "hit", details);
+  item.dataset.id = id;
+  details.addEventListener("toggle", () => showDocumentIfOpen(item));
+  item.addEventListener("pointerenter", () => markDocument(id));
+  item.addEventListener("focusin", () => markDocument(id));
+  item.addEventListener("pointerleave", () => markDocument(undefined));
+  return item;
+}
+
+/** @param {HTMLElement} item */
+function showDocumentIfOpen(item) {
+  const hit = hitsByItem.get(item);
+  if (hit && !item.querySelector(".document")) {
+    item.querySelector("details[open]")?.append(renderDocument(hit));
   }
 }
 
@@ -38,7 +96,7 @@ export function showOutcome(mode, outcome, elapsedMs) {
  * @param {number} index
  * @param {Mode} mode
  */
-function renderHit(hit, index, mode) {
+function renderSummary(hit, index, mode) {
   const heading = createElement(
     "span",
     "hit-heading",
@@ -47,18 +105,7 @@ function renderHit(hit, index, mode) {
     ...(mode === "hybrid" ? [renderLaneRank(hit, "keyword"), renderLaneRank(hit, "vector")] : []),
     createElement("span", "score", hit.score.toFixed(mode === "hybrid" ? 4 : 3)),
   );
-  const snippet = createElement("span", "snippet", ...renderSnippet(hit));
-  snippet.dir = "auto";
-  const details = createElement("details", "", createElement("summary", "", heading, snippet));
-  // A document can have a megabyte of text, so it is laid out only on request.
-  details.addEventListener("toggle", () => details.append(...renderDocument(hit)), { once: true });
-
-  const item = createElement("li", "hit", details);
-  item.dataset.id = hit.id;
-  item.addEventListener("pointerenter", () => markDocument(hit.id));
-  item.addEventListener("focusin", () => markDocument(hit.id));
-  item.addEventListener("pointerleave", () => markDocument(undefined));
-  return item;
+  return [heading, ...listTextFields(hit).map(renderSnippet)];
 }
 
 /**
@@ -73,39 +120,48 @@ function renderLaneRank(hit, lane) {
   return badge;
 }
 
-/** @param {Hit} hit */
-function renderSnippet(hit) {
-  const highlights = hit.highlights ?? [];
-  const snippets =
-    highlights.length > 0
-      ? highlights.map((highlight) => [...renderFieldName(highlight.field), ...renderHighlight(highlight)])
-      : listTexts(hit).map(([field, text]) => [...renderFieldName(field), text.slice(0, 4 * SNIPPET_LENGTH)]);
-  return snippets.flatMap((parts, index) => (index === 0 ? parts : [createElement("br", ""), ...parts]));
-}
-
 /**
- * Returns plain text as one field with an empty name.
+ * Returns plain text as one field without a name.
  * @param {Hit} hit
+ * @returns {TextField[]}
  */
-function listTexts(hit) {
-  return Object.entries(hit.texts ?? { "": hit.text ?? "" });
+function listTextFields({ text = "", texts, highlights = [] }) {
+  if (!texts) {
+    return [{ text, highlight: highlights[0] }];
+  }
+  return Object.entries(texts).map(([name, text]) => ({
+    name,
+    text,
+    highlight: highlights.find(({ field }) => field === name),
+  }));
 }
 
-/** @param {string | undefined} field */
-function renderFieldName(field) {
-  return field ? [createElement("bdi", "field-name", field), " "] : [];
+/** @param {TextField} field */
+function renderSnippet({ name, text, highlight }) {
+  const parts = highlight
+    ? [highlight.start > 0 ? "… " : "", ...markMatches([...highlight.text], highlight.start, highlight.matches)]
+    : [text.slice(0, 4 * SNIPPET_LENGTH)];
+  const snippet = createElement("span", "snippet", ...renderFieldName(name), ...parts);
+  snippet.classList.toggle("unmatched", name !== undefined && !highlight);
+  snippet.dir = "auto";
+  return snippet;
+}
+
+/** @param {string | undefined} name */
+function renderFieldName(name) {
+  return name ? [createElement("bdi", "field-name", name), " "] : [];
 }
 
 /**
- * Offsets count code points from the start of the text or field.
- * @param {Highlight} highlight
+ * @param {string[]} codePoints a part of a text
+ * @param {number} start the part's offset in the text; like those of `matches`, it counts code points
+ * @param {Highlight["matches"]} matches
  */
-function renderHighlight({ text, start, matches }) {
-  const codePoints = [...text];
+function markMatches(codePoints, start, matches) {
   /** @type {(Node | string)[]} */
-  const parts = start > 0 ? ["… "] : [];
+  const parts = [];
   let offset = 0;
-  for (const match of matches) {
+  for (const match of matches.filter((match) => match.end > start && match.start < start + codePoints.length)) {
     const matchOffset = Math.max(offset, match.start - start);
     parts.push(codePoints.slice(offset, matchOffset).join(""));
     offset = match.end - start;
@@ -116,19 +172,49 @@ function renderHighlight({ text, start, matches }) {
 
 /** @param {Hit} hit */
 function renderDocument(hit) {
-  const fields = Object.entries(hit.attributes).flatMap(([name, value]) => [
-    createElement("dt", "", name),
-    typeof value === "string" ? createElement("dd", "string", value) : createElement("dd", "", JSON.stringify(value)),
-  ]);
-  const texts = listTexts(hit).map(([field, text]) =>
-    createElement("p", "document-text", ...renderFieldName(field), text),
-  );
-  [...texts, ...fields].forEach((element) => (element.dir = "auto"));
-  return [
-    ...texts,
-    createElement("dl", "attributes", ...fields),
-    createElement("p", "commit", `Committed ${formatDateTime(hit.commit_ts)}`),
-  ];
+  const texts = listTextFields(hit).map(({ name, text, highlight }) => {
+    const paragraph = createElement("p", "document-text", ...renderFieldName(name));
+    appendText(paragraph, text, TEXT_CHUNK_LENGTH, highlight?.matches ?? []);
+    return paragraph;
+  });
+  const attributes = createElement("dl", "attributes");
+  const remainingEntries = Object.entries(hit.attributes);
+  appendChunks(attributes, () => ({
+    nodes: remainingEntries.splice(0, ATTRIBUTES_PER_CHUNK).flatMap(renderAttribute),
+    hasMore: remainingEntries.length > 0,
+  }));
+  const commit = createElement("p", "commit", `Committed ${formatDateTime(hit.commit_ts)}`);
+  return createElement("div", "document", ...texts, attributes, commit);
+}
+
+/** @param {[string, unknown]} entry */
+function renderAttribute([name, value]) {
+  const isString = typeof value === "string";
+  const definition = createElement("dd", isString ? "string" : "");
+  appendText(definition, isString ? value : JSON.stringify(value), ATTRIBUTE_PREVIEW_LENGTH, []);
+  return [Object.assign(createElement("dt", "", name), { dir: "auto" }), definition];
+}
+
+/**
+ * Each chunk after the first is a block, so that appending it does not lay out the earlier ones again.
+ * @param {HTMLElement} parent
+ * @param {string} text
+ * @param {number} firstChunkLength in code points
+ * @param {Highlight["matches"]} matches
+ */
+function appendText(parent, text, firstChunkLength, matches) {
+  let remainingText = text;
+  let start = 0;
+  parent.dir = "auto";
+  appendChunks(parent, () => {
+    const length = start === 0 ? firstChunkLength : TEXT_CHUNK_LENGTH;
+    // A code point has at most two UTF-16 code units.
+    const codePoints = [...remainingText.slice(0, 2 * length)].slice(0, length);
+    const chunk = createElement("span", start === 0 ? "" : "chunk", ...markMatches(codePoints, start, matches));
+    start += codePoints.length;
+    remainingText = remainingText.slice(codePoints.join("").length);
+    return { nodes: [chunk], hasMore: remainingText !== "" };
+  });
 }
 
 /**

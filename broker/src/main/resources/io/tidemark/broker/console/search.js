@@ -12,13 +12,14 @@ import {
 } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { MODES, SNIPPET_LENGTH, showOutcome } from "./results.js";
-import { getSelectedTs, showAnsweredTs, timelineEvents, updateTimeline } from "./timeline.js";
+import { resolveSelectedTs, showAnsweredTs, timelineEvents, updateTimeline } from "./timeline.js";
 
 const TYPING_DELAY_MS = 120;
 const SEARCH_TIMEOUT_MS = 5000;
 /** The hits of the previous query stay for this long, so that typing does not flicker. */
 const OLD_RESULT_LIFETIME_MS = 500;
 const FORM_ITEM = "tidemark.form";
+const NO_COLLECTION_HINT = "There is no collection to search.";
 const KEYWORD_OPTIONS = { "match-all": "All words", phrases: "Quoted phrases", prefix: "Prefix" };
 
 const form = getElement("#search-form", HTMLFormElement);
@@ -34,6 +35,7 @@ let typingTimer = 0;
 let needsRetry = false;
 
 export function startSearchForm() {
+  getElement("#import-command", HTMLElement).textContent = formatImportCommand();
   for (const [id, state] of JSON.parse(sessionStorage.getItem(FORM_ITEM) ?? "[]")) {
     Object.assign(getInput(id), state);
   }
@@ -77,6 +79,14 @@ export function retrySearch() {
     needsRetry = false;
     void showSearch(searchController.signal, new Set());
   }
+}
+
+function formatImportCommand() {
+  const credentials = location.protocol === "https:" ? " --ca-file ca.pem --api-key-file admin.key" : "";
+  return (
+    `echo '{"id": "t-1", "text": "Refund for a late order"}' |\n` +
+    `  bin/tidemark import --url '${location.origin}'${credentials} --collection tickets -`
+  );
 }
 
 function getCollectionName() {
@@ -147,7 +157,7 @@ async function runSearch(signal, outdatedModes) {
   }
   const name = getCollectionName();
   if (!name) {
-    return "There is no collection to search. Create one with the import command.";
+    return NO_COLLECTION_HINT;
   }
   const collection = await describeCollection(name);
   if (signal.aborted) {
@@ -167,7 +177,7 @@ async function runSearch(signal, outdatedModes) {
     return "Select a field to search.";
   }
 
-  let snapshotTs = getSelectedTs() ?? collection.snapshot_ts;
+  let snapshotTs = resolveSelectedTs() ?? collection.snapshot_ts;
   /** @type {string[]} */
   const unknownFields = [];
   const searchMode = async (/** @type {Mode} */ mode) => {
@@ -287,6 +297,10 @@ function readJsonInput(id) {
 /** @param {ApiError | string} outcome */
 function showEverywhere(outcome) {
   MODES.forEach((mode) => showOutcome(mode, outcome));
+  getElement("#empty-cluster", HTMLElement).hidden = outcome !== NO_COLLECTION_HINT;
+  if (outcome === NO_COLLECTION_HINT || (outcome instanceof ApiError && outcome.code === "collection_not_found")) {
+    updateTimeline({ createdTs: undefined });
+  }
   showUnknownFields([]);
   showAnsweredTs(undefined);
 }

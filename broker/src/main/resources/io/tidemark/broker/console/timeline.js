@@ -20,27 +20,31 @@ const latestButton = getElement("#latest-button", HTMLButtonElement);
 /** Dispatches `change` when the user selects a snapshot. */
 export const timelineEvents = new EventTarget();
 
-/** @type {{latestTs: number, horizonTs: number | undefined, resumedTs: number, createdTs: number, pins: Pin[]}} */
-const bounds = { latestTs: 0, horizonTs: undefined, resumedTs: 0, createdTs: 0, pins: [] };
+/**
+ * `horizonTs` is undefined for a key that may not read the status, and `createdTs` while there is no collection.
+ * @type {{latestTs: number, horizonTs: number | undefined, resumedTs: number, createdTs: number | undefined,
+ *   pins: Pin[]}}
+ */
+const bounds = { latestTs: 0, horizonTs: undefined, resumedTs: 0, createdTs: undefined, pins: [] };
 /** @type {number | undefined} undefined for the latest snapshot */
 let selectedTs;
 /** @type {number | undefined} */
 let answeredTs;
 /** When `bounds.latestTs` was received. */
 let observedMs = 0;
+/** The slider's value before the user's input. */
+let renderedStep = STEP_COUNT;
 
 export function startTimeline() {
-  slider.addEventListener("input", () => {
-    const oldestTs = getOldestTs();
-    const fraction = slider.valueAsNumber / STEP_COUNT;
-    selectSnapshot(fraction === 1 ? undefined : Math.round(oldestTs + fraction * (getLatestTs() - oldestTs)));
-  });
+  slider.addEventListener("input", () => selectSnapshot(readSliderTs()));
   latestButton.addEventListener("click", () => selectSnapshot(undefined));
   // The results also age while no poll succeeds.
   setInterval(renderTimeline, RENDER_INTERVAL_MS);
 }
 
-export function getSelectedTs() {
+/** Limits the selection, which may be extrapolated, to the newest timestamp that the broker has named. */
+export function resolveSelectedTs() {
+  selectedTs &&= Math.min(selectedTs, Math.max(bounds.latestTs, ...bounds.pins.map((pin) => pin.snapshot_ts)));
   return selectedTs;
 }
 
@@ -74,33 +78,70 @@ export function showAnsweredTs(timestamp) {
   updateTimeline({ latestTs: timestamp });
 }
 
+/** Returns undefined for the latest snapshot. */
+function readSliderTs() {
+  const step = slider.valueAsNumber;
+  if (step === STEP_COUNT) {
+    return undefined;
+  }
+  const oldestTs = getOldestTs();
+  const stepMicros = (getNewestTs() - oldestTs) / STEP_COUNT;
+  const stepTs = oldestTs + step * stepMicros;
+  if (step > renderedStep) {
+    return Math.floor(stepTs);
+  }
+  // The scale advances with time, so a lower step, or even oldestTs, can be after currentTs.
+  const currentTs = selectedTs ?? answeredTs ?? Infinity;
+  return Math.floor(Math.min(stepTs, currentTs, Math.max(oldestTs, currentTs - stepMicros)));
+}
+
+/** Returns the slider's right end, which is extrapolated only without a status. */
+function getNewestTs() {
+  return bounds.horizonTs === undefined ? getLatestTs() : bounds.latestTs;
+}
+
 function getOldestTs() {
-  const horizonTs = bounds.horizonTs ?? getLatestTs() - DEFAULT_RETENTION_MICROS;
-  const marginMicros = Math.min(HORIZON_MARGIN_MICROS, (getLatestTs() - horizonTs) / 2);
+  const horizonTs = bounds.horizonTs ?? getNewestTs() - DEFAULT_RETENTION_MICROS;
+  const marginMicros = Math.min(HORIZON_MARGIN_MICROS, (getNewestTs() - horizonTs) / 2);
   const retainedTs = Math.min(horizonTs + marginMicros, ...bounds.pins.map((pin) => pin.snapshot_ts));
   // The timestamps just below resumedTs were skipped, and name no snapshot.
-  return Math.max(retainedTs, bounds.resumedTs, bounds.createdTs);
+  return Math.max(retainedTs, bounds.resumedTs, bounds.createdTs ?? 0);
+}
+
+function renderFixedNotice() {
+  getElement("main", HTMLElement).classList.toggle("fixed-snapshot", selectedTs !== undefined);
+  const notice = getElement("#fixed-notice", HTMLElement);
+  const message = selectedTs === undefined ? "" : `Fixed at ${formatTime(selectedTs)}. Later writes are not shown.`;
+  // A screen reader announces each assignment.
+  if (notice.textContent !== message) {
+    notice.textContent = message;
+  }
 }
 
 function renderTimeline() {
   const oldestTs = getOldestTs();
   const latestTs = getLatestTs();
   const shownTs = selectedTs ?? (answeredTs && latestTs - answeredTs > MAX_LATEST_AGE_MICROS ? answeredTs : undefined);
-  const spanMicros = latestTs - oldestTs;
+  const spanMicros = getNewestTs() - oldestTs;
   const getFraction = (/** @type {number} */ timestamp) =>
     Math.min(1, Math.max(0, (timestamp - oldestTs) / spanMicros));
-  slider.disabled = oldestTs === 0 || spanMicros <= 0;
+  slider.disabled = bounds.createdTs === undefined || spanMicros <= 0;
   latestButton.disabled = shownTs === undefined;
   const age = shownTs === undefined ? "Latest" : `${formatDuration((latestTs - shownTs) / 1000)} ago`;
   getElement("#snapshot-age", HTMLElement).textContent = age;
   slider.ariaValueText = age;
+  renderFixedNotice();
   if (slider.disabled) {
+    getElement("#oldest-time", HTMLElement).textContent = "";
+    getElement("#pin-markers", HTMLElement).replaceChildren();
     return;
   }
-  const fraction = shownTs === undefined ? 1 : getFraction(shownTs);
-  slider.valueAsNumber = Math.round(fraction * STEP_COUNT);
+  // Only the latest snapshot has the last step, so End always leaves an earlier one.
+  renderedStep =
+    shownTs === undefined ? STEP_COUNT : Math.min(STEP_COUNT - 1, Math.round(getFraction(shownTs) * STEP_COUNT));
+  slider.valueAsNumber = renderedStep;
   getElement("#oldest-time", HTMLElement).textContent =
-    `${formatTime(oldestTs)} (${formatDuration(spanMicros / 1000)} ago)`;
+    `${formatTime(oldestTs)} (${formatDuration((latestTs - oldestTs) / 1000)} ago)`;
   const markers = bounds.pins
     .filter((pin) => pin.snapshot_ts >= oldestTs)
     .slice(0, MAX_MARKER_COUNT)

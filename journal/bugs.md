@@ -171,6 +171,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [console_age_freezes](bugs/console-age-freezes.md) | `states.test.js` |
 | [console_reload_changes_collection](bugs/console-reload-changes-collection.md) | `states.test.js` |
 | [console_slider_skipped_timestamps](bugs/console-slider-skipped-timestamps.md) | `states.test.js` |
+| [console_slider_and_open_hits](bugs/console-slider-and-open-hits.md) | `states.test.js`, `console.test.js` |
 | [controller_memory_limit_reported_healthy](bugs/controller-memory-limit-reported-healthy.md) | `ControllerMemoryTest`, `ClusterHealthTest` |
 | [cursor_and_feed_cross_restore](bugs/cursor-and-feed-cross-restore.md) | `DiskRestoreTest` |
 | [export_of_largest_attribute](bugs/export-of-largest-attribute.md) | `InterruptedImportTest`, `VersionedImportTest` |

@@ -54,3 +54,40 @@ for ever: also for other collections, while the loaded segment is intact, and af
 
 `bulkLoadedRowsAreNeverDropped` adds concurrent, abandoned and finished loads to the store-fault simulation, with `commit_ts` values from all
 of the past and with delayed merges across the attach. 61 seeds pass.
+
+With three workers on MinIO, one was killed while it built. The others published all 600,000 documents, and only segments remained. The objects of a load
+whose only running worker was killed were gone after 62 s. The shuffle took 180 bytes a document.
+
+### What those tests missed
+
+| Bug | Why |
+|---|---|
+| A load before a partition's first flush has the range `(0, 0]`. `PartitionTasks` used 0 for "none", so a merge of newer segments discarded its tombstones. | The simulation selects its own merges. |
+| An indexer accepted a copy of the store without the loaded objects, because it expected the log to complete it. | That check is outside the repair code. |
+| The parallel merge failed from 700,000 rows a partition, on a confined arena. | No test reached list order. |
+| A load that was stopped, corrected and restarted with its id published the old rows of a finished input. | The fingerprint had only names and sizes. A mismatch now ends the load. |
+
+## Cost
+
+Core-µs a document of all processes, for 2M documents on two cores: 87.7, 82.4 and 76.6, against 242.1, 240.4 and 235.8 for `import` of 0.5.0. The medians
+differ by a factor of 2.9, short of the target of 3. The runs did not alternate fully, because the first two loads hit the arena bug.
+
+One profile of the command, before the merge was parallel:
+
+| Stage | Core-µs |
+|---|--:|
+| Parse, map, encode and sort | 12.0 |
+| Index the ranges: embedding and codes 5.4, inversion 4.6, compression of text 5.3, postings 4.5, the rest 7.2 | 27.0 |
+| Merge: vectors 4.7, postings 3.0, rows file 1.6, keys 0.8, the rest 0.4 | 10.5 |
+| JIT compilation, which a larger load amortizes | 11.2 |
+| Garbage collection, reading chunks and uploads | 5.1 |
+
+The nodes' compiler options for kernels changed nothing (66 against 67, one run each). The merge now writes its components at once, and assigns vectors to lists
+on all threads; that gain was not timed. By the profile, 5.4 µs a row stay serial. For 30M documents that **predicts** a speed-up from 4 to 28 cores of about 5 with
+8 partitions and 3 with 2, if the disk keeps up. Merging terms by range and overlapping the rows file would raise both.
+
+## Not built: reindex
+
+`Shuffle.RowWriter.addRow` takes a `commit_ts`, and `LoadInput.preparePublication` can follow a feed into the hidden collection. But a document that changes
+during the copy would then get a later `commit_ts` than its writer was told. The catch-up needs log records that carry an original timestamp,
+and rows that store it beside the one that decides their visibility.

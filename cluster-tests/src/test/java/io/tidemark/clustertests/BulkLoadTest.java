@@ -4,6 +4,7 @@ import static io.tidemark.clustertests.CollectionContent.assertSameContent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.DenseVector;
 import io.tidemark.client.Json;
@@ -125,6 +126,18 @@ class BulkLoadTest {
                 .contains("pass --replace");
         runCommand("bulk-load", "--collection=parallel --replace " + export).requireSuccess();
         assertSameContent(client, "parallel", "serial", SEARCH);
+    }
+
+    @Test
+    void workerThatReturnsWithOtherOptionsEndsTheLoad() throws IOException {
+        String arguments =
+                "--collection=changed --load-id=c --worker-count=2 --worker-index=0 --ignore-column=vector --text-column=body "
+                        + writeRows("changed", 1, new Random(4));
+        List<CompletableFuture<CommandResult>> workers = List.of(
+                startCommand("bulk-load", arguments), startCommand("bulk-load", "--ignore-column=rank " + arguments));
+        assertThat(Lists.transform(workers, CompletableFuture::join))
+                .allMatch(result -> result.exitStatus() == 1)
+                .anyMatch(result -> result.errors().contains("another input"));
     }
 
     @Test

@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.apache.lucene.util.IOConsumer;
 
 /** One worker's files. It reads several at once, and a plain file of JSON lines in several ranges. */
@@ -39,10 +41,15 @@ public final class FileInput implements LoadInput {
         this.files = files;
         this.reader = reader;
         this.options = options;
-        Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+        Hasher hasher = Hashing.farmHashFingerprint64().newHasher().putUnencodedChars(reader.toString());
         for (ImportInput file : files) {
             long fileBytes = file.isRegularFile() ? Files.size(Path.of(file.getName())) : 0;
             hasher.putUnencodedChars(file.getName()).putLong(fileBytes);
+            // Nothing shows that a pipe repeats the content of an earlier one.
+            hasher.putLong(
+                    file.isRegularFile()
+                            ? Files.getLastModifiedTime(Path.of(file.getName())).to(TimeUnit.NANOSECONDS)
+                            : ThreadLocalRandom.current().nextLong());
             sizeBytes += fileBytes * (file.getName().endsWith(".gz") ? GZIP_RATIO : 1);
         }
         fingerprint = hasher.hash().asLong();

@@ -161,7 +161,9 @@ final class LoadWorker implements Closeable {
         try {
             recordStatus(loader.client.updateLoad(update.build()));
         } catch (TidemarkClientException refusal) {
-            abortsOnClose |= Set.of("collection_exists", "collection_not_found").contains(refusal.getCode());
+            // After invalid_request, the others would publish another input under this worker's index.
+            abortsOnClose |= Set.of("collection_exists", "collection_not_found", "invalid_request")
+                    .contains(refusal.getCode());
             throw refusal;
         }
         for (Task task : Maps.filterKeys(failedTasks, this::isOwned).values()) {

@@ -443,6 +443,25 @@ New leads, not followed up:
 - No test shows that a purge keeps the segments of the held checkpoints.
 - A reader that starts over 4 s before all others of a new cluster still churns the placement.
 
+## Independent check of bulk load, batches, Netty and the attribute types
+
+Real processes on a saturated machine, against a separate Python model of writes, scores, filters, sorts and facets. S3 and TLS were not covered.
+
+| Area | Ran without a lost write or a wrong answer |
+|---|---|
+| `bulk-load` | 35 messy inputs against `import`; 14 faults at the start of a phase; concurrent `--replace` with writes and wiped readers; purge, backup, recover, repair and a store rollback |
+| Batches | About 9,800 answers against the same request alone, and 4,500 against the model: 1, 2 and 200 partitions, up to 2.2M documents, AVX2, `index_memory_mib=64`, damaged caches |
+| HTTP | 14,714 pipelined, chunked and half-closed responses beside resets; all 31 scripts of `clients` and `limits` |
+| Attributes | Random filters, sorts and facets, also on data of 0.3.0, 0.4.0 and 0.5.0 |
+
+It found these:
+
+- A load that was stopped and repeated with the same `--load-id` published the first run's rows, although the column options or a file of the same size had changed.
+- A salvage reported a lost bulk-loaded `rows` file only as an empty range of timestamps.
+- In the release archive, `--help`, `verify` and `bench` failed with `NoClassDefFoundError`, because a manifest names the CLI's jar with a version.
+- Open: a load of 300,000 rows of 1 kB with one id exits with a stack trace in a heap of 256 MiB.
+- Open, seen once: 1 of 29 searches failed 2 to 5 s after the kill of a log node. The error was not recorded.
+
 ## Documents
 
 D1 to D11 are settled, D8 in the documents alone. D5 [assumes ECC memory](verify-once.md). Some tests and limits are

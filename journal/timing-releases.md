@@ -71,7 +71,7 @@ After 60 s of warm-up, the JIT compilers still took 3% to 18% of the CPU time, s
 load 30M documents through its log. `benchmarks/full-reader` instead starts `ReaderServer` itself in a child process, on prebuilt segments, with a simulated
 controller and log. It therefore follows any change to the reader's scheduler. It has no flushes and no manifest changes.
 
-**It has not run at 15M documents.** With `--documents 1000000 --reader-cores 3 --duration 3s` on a busy Xeon (model 207), one run found 3,234 keyword searches a
+[After batching](#after-batching) has a run at 15M documents. With `--documents 1000000 --reader-cores 3 --duration 3s` on a busy Xeon (model 207), one run found 3,234 keyword searches a
 second at 0.43 core-ms, and 1,219 vector searches at 1.6.
 
 ## Deleted
@@ -117,3 +117,37 @@ Against 0.5.0, with `--quick` at 500 and 300 queries a second, in the order run.
 | | | | real-text | 9.7 | 23.5 | 11320 | 3143 | 3104 | 2621 | 1984 | 467 | 1.2 |
 
 CPU a query over 0.5.0's, by pair: whole-corpus 0.59, 0.62, 0.72 (medians 11,603 to 7,209); real-text 0.72, 0.64, 0.82 (14,067 to 10,089). The gain is in the readers.
+
+## After batching
+
+The same CPU type, plain HTTP, 1M documents, in the order run. **Each line is a single run.** The host's load changes within minutes, so from run 3 on both
+versions ran the same row at the same time, on 16 CPUs each. `--time-limit` was 420 s in runs 1 and 2 and then 390 s, which left some searches unresolved.
+Every reported trial passed all gates, and no sampled answer was wrong.
+
+| Run | Seed | Host wait, s | Row | Commit | Goodput | Failed at | Best 5 s trial | p50; p99 | Core-µs: all | Vector | Keyword | Broker | Log | Indexer | Vector batch | Recall 10; 100 |
+|--:|--:|--:|---|---|--:|--:|--:|---|--:|--:|--:|--:|--:|--:|--:|---|
+| 1 | 1 | **1,098** | whole-corpus | 0b68c1d8 | 913 | 1005 | 1020 | 34; 73 | 4602 | 1705 | 1146 | 1079 | 542 | 129 | 17.7 | .995; .943 |
+| | | | real-text | 0b68c1d8 | 871 | none | 1043 | 36; 91 | 5753 | 1771 | 1989 | 1141 | 619 | 234 | 17.4 | .994; .951 |
+| 2 | 1 | **362** | tenants | 0b68c1d8 | 2657 | 2923 | 3909 | 24; 80 | 2302 | 527 | 656 | 637 | 238 | 245 | 1.1 | 1.000; .993 |
+| | | | 200-partitions | 0b68c1d8 | 157 | 194 | 353 | 28; 104 | 28847 | 10404 | 8588 | 3089 | 3863 | 2903 | 2.2 | .997; .992 |
+| 3 | 611 | **582** | tenants | 0.3.0 | 1246 | 1870 | 4688 | 11; 36 | 2244 | 414 | 521 | 841 | 295 | 172 | | 1.000; .992 |
+| | | | | 8da45476 | 1361 | 2042 | 4325 | 6; 39 | 2752 | 555 | 725 | 771 | 345 | 356 | 1.0 | .998; .977 |
+| 4 | 611 | **62** | 200-partitions | 0.3.0 | 180 | 214 | 295 | 50; 138 | 24015 | 11524 | 6524 | 2088 | 2417 | 1464 | | 1.000; 1.000 |
+| | | | | 8da45476 | 366 | 375 | 532 | 23; 88 | 14580 | 5691 | 5064 | 1428 | 1292 | 1105 | 3.8 | 1.000; .992 |
+| 5 | 612 | 27 | whole-corpus | 0.3.0 | 1344 | 1408 | 1429 | 64; 148 | 4353 | 2397 | 766 | 689 | 264 | 238 | | .998; .968 |
+| | | | | acac4e90 | 1922 | 2326 | 2599 | 36; 79 | 3049 | 1236 | 883 | 503 | 248 | 179 | 32.1 | .995; .932 |
+| 6 | 612 | 13 | real-text | 0.3.0 | 1248 | 1279 | 1355 | 61; 136 | 5086 | 2316 | 1400 | 803 | 337 | 231 | | .998; .973 |
+| | | | | acac4e90 | 948 | 1389 | 1878 | 21; 46 | 5244 | 1769 | 1770 | 799 | 499 | 407 | 6.9 | .988; .954 |
+
+In run 3 both versions failed their first four full trials at about the same times, so the host probably set both results.
+
+In runs 5 and 6, all five failed full trials of `acac4e90` failed both `query_latency` and `steady_state`, down to 74% of its best short trial. The cause is
+not known. A backlog of flushes and merges from the overloaded short trials would fit; a full trial on a cluster that was never overloaded would test that.
+
+Commit `1d1e8f31`, before the later changes to vector scans and their scheduling, in single runs with under 9 s of host wait:
+
+| Command | Result |
+|---|---|
+| `full-reader --start-rate 4000 --duration 8s --warm-up 20s`: two partitions of 15M, 28 cores, 511 s | Keyword: 34,172 searches/s at 0.77 core-ms. Vector: 2,444 at 3.12, with only 7.6 busy cores; p50 was 33 to 37 ms at every rate from 1,778 to 4,000. |
+| `partition --recall-queries 0 --class-queries 0`: 15M, both lanes side by side | Keyword: 0.785 core-ms (0.769 to 0.830). Vector: 2.355 (2.134 to 2.460). Recall was not measured. |
+| `goodput whole-corpus --quick --documents 100000 --rate 1000 --warm-up 25s --duration 5s --idle-duration 20s`, beside 0.5.0 | Idle: 0.285 cores against 0.707. Under load: 3,260 core-µs against 4,680, p50 25.5 ms against 10.1, p99 44 against 57. |

@@ -13,6 +13,7 @@ import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -158,7 +159,7 @@ class BulkLoadTest {
     }
 
     @Test
-    void loadOutlastsAnAbsentWorkerAndIsRecoveredByAnotherLoad() {
+    void loadOutlastsAnAbsentWorkerAndIsRecoveredByAnotherLoad() throws IOException {
         assertThat(loadWithAbsentWorker)
                 .succeedsWithin(TIMEOUT)
                 .extracting(CommandResult::requireSuccess)
@@ -181,6 +182,18 @@ class BulkLoadTest {
                         .commitTs())
                 .as("the commit_ts of a bulk-loaded row")
                 .isEqualTo(client.getCollection("restored").createdTs());
+
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(backup, "*-p0-*.rows")) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+        assertThat(runCommand(
+                                "recover",
+                                "--salvage --collection=tickets --as=salvaged --report-directory=" + directory
+                                        + " --object-store=" + backup)
+                        .requireSuccess())
+                .contains("all bulk-loaded rows of partition 0");
     }
 
     private static Path writeRows(String name, int rowCount, Random random) throws IOException {

@@ -117,6 +117,11 @@ final class CollectionRecovery implements Closeable {
         builder = target;
         PartitionRows rows = stored.getRows(collection, snapshotTs);
         rows.getSegmentsWithoutRows().forEach(segment -> report.addLostRange(stored.getPartition(), segment));
+        if (rows.getSegmentsWithoutRows().stream()
+                .anyMatch(segment -> segment.getAfterTs() < collection.getLoadedTs())) {
+            report.addFinding("Possibly lost: all bulk-loaded rows of partition " + stored.getPartition()
+                    + ", which no range of commit_ts covers; send the load's input again");
+        }
         if (unflushedChanges == null) {
             rows.readRows(row -> copyRow(row, target));
         } else {

@@ -435,7 +435,9 @@ New leads, not followed up:
 - An unreadable newest checkpoint may block an indexer's start.
 - Clients that stall within a batch's first 256 bytes share one connection quota.
 - Seen once: `min_ts_not_reached` 8 s after the last fault. Refusals came up to 1.4 s late on saturated cores.
-- The simulated readers of `benchmarks/fan-out` throw `IndexOutOfBoundsException` before the first trial.
+- `benchmarks/fan-out` refused 18% of 1,000 queries a second with 4 brokers, at 5 broker core-ms a query (one run on a busy machine).
+- Overloaded clusters flush up to 10 s late, and long trials above the goodput also fail `steady_state`. Untested cause: `Coordinator` paces a flush once its partition has a backlog.
+- At 50,000 changes a second to 400 readers, cold log nodes failed most writes for 40 s.
 - `exclude-member` with a second fault has not been tried.
 - A killed `backup` leaves its temporary directory. A salvage that is refused for a concurrent write can wrongly say that another checkpoint has the objects.
 - After a lost `rows` file, a salvage keeps later unversioned documents without their earlier client versions, and reports only the lost range.

@@ -20,3 +20,14 @@ These were restored.
 | The goal for single faults | It was described as not met near capacity. | It has no condition, and links to the known issues. |
 | `pinned-cursors` | It ignored retryable errors of the feed. | A refused read fails it. |
 | `FencedWriterTest` | It did not check that a slow lease search is interrupted. | It does. |
+
+## Since 0.5.0
+
+| Where | Difference |
+|---|---|
+| `MergePolicyTest` | From 4M rows, a partition may have 18 segments instead of 9. That is the price of [fewer rewrites](cost-of-a-change.md); its cost to queries is unmeasured. |
+| `ReadQueueTest` | A write above the limit of a collection with too many reads is refused at once; before, it waited first. |
+| `FairCallQueueTest`, `ExecutorDelayTest`, `CallSplitterTest` | The tests of delay reports and of the split by partition went with that code. |
+| `BatchUploadTest` | Its server allows 1,000 connections instead of 100. |
+
+Only their authors have read the replacements in `TileKernelsTest`, `DecodeKernelsTest`, `ClientConnectionTest` and `ReplicaWeightsTest`.

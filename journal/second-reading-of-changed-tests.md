@@ -28,6 +28,7 @@ These were restored.
 | `MergePolicyTest` | From 4M rows, a partition may have 18 segments instead of 9. That is the price of [fewer rewrites](cost-of-a-change.md); its cost to queries is unmeasured. |
 | `ReadQueueTest` | A write above the limit of a collection with too many reads is refused at once; before, it waited first. |
 | `FairCallQueueTest`, `ExecutorDelayTest`, `CallSplitterTest` | The tests of delay reports and of the split by partition went with that code. |
+| `ControllerClusterTest` | It waits until all members have joined before it stops one. It had timed out once. In 76 repetitions of the stop, 18 of 32 found no leader in 10 s if a member had not joined yet, and 0 of 44 otherwise. I first suspected the new leadership notification. |
 | `BatchUploadTest` | Its server allows 1,000 connections instead of 100. |
 
 Only their authors have read the replacements in `TileKernelsTest`, `DecodeKernelsTest`, `ClientConnectionTest` and `ReplicaWeightsTest`.

@@ -59,6 +59,8 @@ class ControllerClusterTest {
         }
         clientContext = createContext(Role.BROKER, 0);
         client = RemoteControllerClient.connect(clientContext);
+        // A starting member votes only after both others have replied, so a loss before that would be a second fault.
+        poller.until(() -> members.values().stream().map(Member::raft).allMatch(raft -> raft.findLeader() != null));
     }
 
     @AfterEach

@@ -151,3 +151,26 @@ Commit `1d1e8f31`, before the later changes to vector scans and their scheduling
 | `full-reader --start-rate 4000 --duration 8s --warm-up 20s`: two partitions of 15M, 28 cores, 511 s | Keyword: 34,172 searches/s at 0.77 core-ms. Vector: 2,444 at 3.12, with only 7.6 busy cores; p50 was 33 to 37 ms at every rate from 1,778 to 4,000. |
 | `partition --recall-queries 0 --class-queries 0`: 15M, both lanes side by side | Keyword: 0.785 core-ms (0.769 to 0.830). Vector: 2.355 (2.134 to 2.460). Recall was not measured. |
 | `goodput whole-corpus --quick --documents 100000 --rate 1000 --warm-up 25s --duration 5s --idle-duration 20s`, beside 0.5.0 | Idle: 0.285 cores against 0.707. Under load: 3,260 core-µs against 4,680, p50 25.5 ms against 10.1, p99 44 against 57. |
+
+### Before and after, at equal rates
+
+`--quick --documents 250000 --seed 613 --warm-up 35s --duration 15s`, at 1,200 (`whole-corpus`) and 900 (`real-text`) queries a second, in the order run.
+No sampled answer was wrong.
+
+| Commit | Host wait, s | Row | p50; p99 | Core-µs: all | Vector | Keyword | Broker | Log | Indexer | Failed gates |
+|---|--:|---|---|--:|--:|--:|--:|--:|--:|---|
+| 35af7629 | **237** | whole-corpus | 12.1; 305 | 4306 | 1084 | 1147 | 1386 | 496 | 194 | Query and write latency |
+| | | real-text | 11.4; 271 | 5532 | 1197 | 1799 | 1530 | 669 | 338 | Query and write latency |
+| b2b85f2f | 25 | whole-corpus | 11.6; 40 | 3227 | 1002 | 848 | 877 | 409 | 91 | |
+| | | real-text | 11.8; 28 | 4212 | 1070 | 1344 | 1073 | 555 | 170 | |
+| 35af7629 | 13 | whole-corpus | 9.2; 147 | 3834 | 1003 | 1039 | 1213 | 443 | 136 | Write latency |
+| | | real-text | 9.1; 24 | 5080 | 1107 | 1705 | 1408 | 587 | 273 | |
+| b2b85f2f | 10 | whole-corpus | 10.4; 29 | 3097 | 966 | 831 | 834 | 375 | 92 | |
+| | | real-text | 10.6; 29 | 4090 | 1055 | 1322 | 1006 | 499 | 208 | |
+| 35af7629 | 6 | whole-corpus | 9.5; 111 | 3888 | 1020 | 1062 | 1213 | 456 | 137 | Write latency |
+| | | real-text | 9.4; 45 | 5155 | 1161 | 1678 | 1472 | 601 | 243 | |
+| b2b85f2f | 7 | whole-corpus | 9.9; 24 | 2982 | 914 | 786 | 807 | 382 | 93 | |
+| | | real-text | 10.1; 28 | 3979 | 1008 | 1293 | 983 | 494 | 201 | |
+
+The median CPU time a query fell to 0.80 of the earlier commit's on both rows, and the median p50 rose by about 1 ms. The corpus is a quarter of the
+standard one, and the trials are too short for a steady state: on `whole-corpus` each earlier trial had one merge, and each later one none.

@@ -31,4 +31,5 @@ These were restored.
 | `ControllerClusterTest` | It waits until all members have joined before it stops one. It had timed out once. In 76 repetitions of the stop, 18 of 32 found no leader in 10 s if a member had not joined yet, and 0 of 44 otherwise. I first suspected the new leadership notification. |
 | `BatchUploadTest` | Its server allows 1,000 connections instead of 100. |
 
-Only their authors have read the replacements in `TileKernelsTest`, `DecodeKernelsTest`, `ClientConnectionTest` and `ReplicaWeightsTest`.
+A second reader found these weaker: `DecodeKernelsTest` omits average lengths below 9 tokens; `TileKernelsTest` has fewer trials and no exact group mask;
+`ClientConnectionTest` could pass without yielding; `StoreRepairTest` omits damage to a resident input; and `ReverseLookupTest` has no replacement.

@@ -97,7 +97,7 @@ test("an empty cluster shows a command that creates a collection", async (contex
   execFileSync("bash", ["-c", command], { cwd: new URL("../..", import.meta.url), stdio: "pipe" });
   await page.locator("#query").fill("refund");
   await page.locator("#keyword-lane .hit-id").getByText("t-1").waitFor();
-  await page.locator("#import-command").waitFor({ state: "hidden" });
+  assert.equal(await page.locator("#import-command").isVisible(), false);
 });
 
 test("a failure is not shown as emptiness, and a first collection appears", async (context) => {

@@ -163,6 +163,7 @@ async function runSearch(signal, outdatedModes) {
   if (signal.aborted) {
     return [];
   }
+  getElement("#empty-cluster", HTMLElement).hidden = true;
   updateTimeline({ createdTs: collection.created_ts, latestTs: collection.snapshot_ts });
   showTextFields(collection);
   getElement("#vector-row", HTMLElement).hidden = !collection.vector_dimensions;

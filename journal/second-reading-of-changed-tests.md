@@ -29,7 +29,15 @@ These were restored.
 | `ReadQueueTest` | A write above the limit of a collection with too many reads is refused at once; before, it waited first. |
 | `FairCallQueueTest`, `ExecutorDelayTest`, `CallSplitterTest` | The tests of delay reports and of the split by partition went with that code. |
 | `ControllerClusterTest` | It waits until all members have joined before it stops one. It had timed out once. In 76 repetitions of the stop, 18 of 32 found no leader in 10 s if a member had not joined yet, and 0 of 44 otherwise. I first suspected the new leadership notification. |
-| `BatchUploadTest` | Its server allows 1,000 connections instead of 100. |
+| `OpenFileDamageTest` | Damage must be found when a block is read again after its eviction, and a resident block must give the right answer. The tests of modification times went with that code. |
+| `RepairModelTest` | It restores the lost objects, because `accept-loss` is gone. |
 
-A second reader found these weaker: `DecodeKernelsTest` omits average lengths below 9 tokens; `TileKernelsTest` has fewer trials and no exact group mask;
-`ClientConnectionTest` could pass without yielding; `StoreRepairTest` omits damage to a resident input; and `ReverseLookupTest` has no replacement.
+A second reader found these weaker, and they were restored.
+
+| Where | What had changed | Now |
+|---|---|---|
+| `DecodeKernelsTest`, `TileKernelsTest` | Narrower ranges, fewer trials and no exact group mask | As before |
+| `ClientConnectionTest` | One response more than there are cores | Four for each core. Every chunk waits for the event loop, so no explicit yield remains to be tested alone. |
+| `StoreRepairTest` | No damage to a resident input | The merge's output must equal that of the intact input. |
+| `ReverseLookupTest` | Deleted with the resolver that Helidon needed | It counts the reverse lookups of a real HTTPS request. |
+| `BatchUploadTest` | 1,000 connections instead of 100 | 100 |

@@ -93,6 +93,33 @@ class StoreRepairTest extends RepairFixture {
     }
 
     @Test
+    void mergesTheVerifiedBytesOfAResidentInputWhoseFileChanges() throws Exception {
+        stopIndexer();
+        VerifiedStore store = new VerifiedStore(cluster.store, controller);
+        SegmentCache cache = new SegmentCache(directory.resolve("cache"), store);
+        SegmentPublisher builder = new SegmentPublisher(cache, controller, store, _ -> {});
+        MergePolicy.Merge merge = new MergePolicy.Merge(listSegments(), true);
+        Path input = cache.getDirectory(0).resolve(listSegments().getFirst().getName() + ".text");
+        SegmentInfo expected = builder.mergeSegments("a9-p0-0", 0, merge, new Retention(0, _ -> false))
+                .getFirst();
+        byte[] intactBytes = Files.readAllBytes(input);
+        Retention corruptingRetention = new Retention(0, _ -> {
+            try (FileChannel channel = FileChannel.open(input, StandardOpenOption.WRITE)) {
+                channel.write(ByteBuffer.wrap(new byte[] {(byte) ~intactBytes[70]}), 70);
+                return false;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+
+        SegmentInfo actual =
+                builder.mergeSegments("a9-p0-1", 0, merge, corruptingRetention).getFirst();
+
+        assertThat(Files.readAllBytes(input)).isNotEqualTo(intactBytes);
+        assertThat(actual.getFilesList()).isEqualTo(expected.getFilesList());
+    }
+
+    @Test
     void repairsFlippedTruncatedSwappedAndMissingObjectsFromItsCache() throws Exception {
         truncateLog();
         SegmentInfo segment = listSegments().getFirst();

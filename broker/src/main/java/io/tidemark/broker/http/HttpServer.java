@@ -143,7 +143,7 @@ public final class HttpServer implements AutoCloseable {
         return (int) Math.min(MAX_CONNECTION_COUNT, Math.min(descriptorCount / 2, heapLimit));
     }
 
-    private static SslContext createTls(TlsIdentity identity) throws IOException {
+    static SslContext createTls(TlsIdentity identity) throws IOException {
         return SslContextBuilder.forServer(identity.privateKey(), identity.chain())
                 .protocols("TLSv1.3", "TLSv1.2")
                 // Netty's default includes ciphers without forward secrecy.

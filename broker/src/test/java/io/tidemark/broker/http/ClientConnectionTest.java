@@ -23,11 +23,16 @@ class ClientConnectionTest extends HttpServerFixture {
         json.writeEndArray();
     }
 
+    @Override
+    int getMaxConnectionCount() {
+        return 10_000;
+    }
+
     @Test
     void responsesToFastClientsShareTheCarrierThreads() throws IOException {
         try (ExecutorService clients = Executors.newCachedThreadPool()) {
             try {
-                for (int count = 0; count <= Runtime.getRuntime().availableProcessors(); count++) {
+                for (int count = 0; count < 4 * Runtime.getRuntime().availableProcessors(); count++) {
                     Socket socket = sendText(
                             "POST /v1/collections/a/search HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n");
                     assertThat(readStatus(socket)).isEqualTo("HTTP/1.1 200");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.tidemark.broker.admission.AdmissionController;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.broker.admission.SharedResultQuota;
@@ -33,7 +34,7 @@ abstract class HttpServerFixture {
     private HttpServer server;
 
     @BeforeEach
-    void startServer() throws IOException {
+    void startServer() throws Exception {
         FakeController controller = new FakeController(1, 1_000_000);
         SystemScheduler scheduler = new SystemScheduler();
         closer.register(scheduler::close);
@@ -57,15 +58,33 @@ abstract class HttpServerFixture {
         closer.register(metrics::close);
         JsonRoute search = new JsonRoute(Method.POST, "/v1/collections/*/search", "search", _ -> this::writeResponse);
         RequestDispatcher dispatcher = new RequestDispatcher(
-                List.of(search), new Authenticator((Path) null), new BrowserGuard(true), budget, 1_000, metrics);
+                List.of(search),
+                new Authenticator((Path) null),
+                new BrowserGuard(true),
+                budget,
+                getMaxConnectionCount(),
+                metrics);
         server = new HttpServer(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, dispatcher, 1_000, () -> false);
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                createTls(),
+                dispatcher,
+                getMaxConnectionCount(),
+                () -> false);
         closer.register(server::close);
     }
 
     @AfterEach
     void stopServer() throws IOException {
         closer.close();
+    }
+
+    /** Returns null for plain HTTP. */
+    SslContext createTls() throws Exception {
+        return null;
+    }
+
+    int getMaxConnectionCount() {
+        return 100;
     }
 
     Socket sendText(String text) throws IOException {

@@ -17,7 +17,7 @@ public class TileKernelsTest extends KernelTestBase {
 
     @Test
     void addsPostingsAndClearsTiles() {
-        for (int trial = 0; trial < TRIAL_COUNT / 10; trial++) {
+        for (int trial = 0; trial < TRIAL_COUNT; trial++) {
             int count = drawInteger(0, 70);
             int[] expected = new int[1 << 16];
             int[] postings = new int[count + Postings.DECODE_PADDING];
@@ -76,8 +76,43 @@ public class TileKernelsTest extends KernelTestBase {
     }
 
     @Test
+    void findsExactlyTheGroupsAndRowsThatReachACutoff() {
+        int groupCount = (ROW_COUNT - START_ROW) / Long.SIZE;
+        Chunk chunk = new Chunk();
+        for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+            int cutoff = drawInteger(1, Short.MAX_VALUE);
+            int[] sums = drawIntegers(ROW_COUNT, 0, cutoff - 1);
+            random.ints(drawInteger(0, 12), 0, ROW_COUNT)
+                    .forEach(row -> sums[row] = drawInteger(cutoff, Short.MAX_VALUE));
+            int[] tiles = convertToTiles(sums);
+            long[] masks = random.longs(groupCount).toArray();
+            System.arraycopy(masks, 0, chunk.wordMasks, 0, groupCount);
+            Arrays.fill(chunk.cutoffs, cutoff);
+            int[] candidates = new int[ROW_COUNT];
+
+            TileKernels.markRows(tiles, START_ROW, ROW_COUNT, chunk);
+            long groups = TileKernels.findNonzeroWords(chunk.markedRows, groupCount);
+            int count = chunk.listCandidates(tiles, START_ROW, groups, candidates, 0);
+
+            int[] rows = IntStream.range(START_ROW, ROW_COUNT)
+                    .filter(row -> sums[row] >= cutoff)
+                    .toArray();
+            assertThat(groups)
+                    .isEqualTo(Arrays.stream(rows)
+                            .mapToLong(row -> 1L << ((row - START_ROW) / Long.SIZE))
+                            .distinct()
+                            .sum());
+            assertThat(Arrays.copyOf(candidates, count))
+                    .isEqualTo(Arrays.stream(rows)
+                            .filter(row -> hasBit(masks, row - START_ROW))
+                            .map(row -> (sums[row] << 16) | row)
+                            .toArray());
+        }
+    }
+
+    @Test
     void columnSummandsEqualTheCurveAndBoundTheExactGainAtAnyWeight() {
-        for (int trial = 0; trial < 2 * TRIAL_COUNT; trial++) {
+        for (int trial = 0; trial < 5 * TRIAL_COUNT; trial++) {
             int maxFrequency = drawInteger(1, Postings.SATURATED_FREQUENCY);
             float norm = Gains.BASE_NORM + (float) Math.pow(10, random.nextDouble(-6, 5));
             double maxSummand = MAX_SUMMAND * Math.pow(10, -random.nextDouble(random.nextBoolean() ? 2 : 14));

@@ -1,5 +1,7 @@
 package io.tidemark.exchange;
 
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import io.tidemark.query.Scheduler;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -18,6 +20,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     @Override
     public long readNanos() {
         return System.nanoTime();
+    }
+
+    @Override
+    public long readWallClockNanos() {
+        return Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS);
     }
 
     @Override

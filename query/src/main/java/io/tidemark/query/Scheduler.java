@@ -7,6 +7,11 @@ import java.util.random.RandomGenerator;
 public interface Scheduler {
     long readNanos();
 
+    /** Returns a time on which brokers roughly agree. It only aligns their dispatches, so an error costs only latency. */
+    default long readWallClockNanos() {
+        return readNanos();
+    }
+
     /** Returns a generator for the calling thread. */
     default RandomGenerator getRandom() {
         return ThreadLocalRandom.current();

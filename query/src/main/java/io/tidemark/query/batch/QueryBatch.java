@@ -1,5 +1,6 @@
 package io.tidemark.query.batch;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.proto.BatchRequest;
@@ -19,6 +20,16 @@ public record QueryBatch(BatchScope scope, int queryCount, ByteString encodedQue
                 scope,
                 queries.size(),
                 QueryList.newBuilder().addAllQueries(queries).build().toByteString());
+    }
+
+    /** Returns the queries of all {@code batches}, which must have one scope, in their order. */
+    public static QueryBatch joinBatches(List<QueryBatch> batches) {
+        return batches.size() == 1
+                ? batches.getFirst()
+                : new QueryBatch(
+                        batches.getFirst().scope,
+                        batches.stream().mapToInt(QueryBatch::queryCount).sum(),
+                        ByteStrings.concatenateParts(Lists.transform(batches, QueryBatch::encodedQueries)));
     }
 
     public static QueryBatch fromRequest(BatchRequest request) {

@@ -1,7 +1,7 @@
 package io.tidemark.query.merge;
 
+import io.tidemark.query.batch.ByteStrings;
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.ReaderResponse;
@@ -37,8 +37,7 @@ public final class ResultMerger {
             merged.setStatistics(sumStatistics(parts));
         }
         if (first.hasCandidates()) {
-            // Concatenating serialized messages concatenates their lists.
-            merged.setCandidates(ByteString.copyFrom(Lists.transform(parts, ReaderResponse::getCandidates)));
+            merged.setCandidates(ByteStrings.concatenateParts(Lists.transform(parts, ReaderResponse::getCandidates)));
         } else if (first.hasDocuments()) {
             StoredDocuments.Builder documents = merged.getDocumentsBuilder();
             parts.forEach(part -> documents
@@ -100,8 +99,10 @@ public final class ResultMerger {
             hit.sortKey()
                     .appendTo(merged.addIds(hit.id()).addScores(hit.score()).addCommitTimestamps(hit.commitTs()));
         }
-        parts.forEach(part -> merged.setMatchCount(merged.getMatchCount() + part.getMatchCount()));
-        merged.setOmitsMatches(parts.stream().anyMatch(Hits::getOmitsMatches));
+        for (Hits part : parts) {
+            merged.setMatchCount(merged.getMatchCount() + part.getMatchCount())
+                    .setOmitsMatches(merged.getOmitsMatches() || part.getOmitsMatches());
+        }
         for (int index = 0; index < first.getFacetsCount(); index++) {
             merged.addFacets(FacetMerger.mergeFacet(parts, index));
         }

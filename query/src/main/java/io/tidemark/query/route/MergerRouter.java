@@ -121,6 +121,12 @@ public final class MergerRouter implements Router {
                 Math.min(brokers.size(), readers.getPartitionCount()));
     }
 
+    /** Returns the larger of a root's number of mergers and a merger's number of readers. */
+    public int computeMaxFanOut() {
+        int rangeCount = countRanges();
+        return Math.max(rangeCount, Math.ceilDiv(readers.countReaders(), rangeCount));
+    }
+
     /** Returns true if a batch for {@code partitions} has too many readers for its root alone. */
     public boolean needsMergers(BitSet partitions) {
         return readers.estimateReaderCount(partitions) > readersPerMerger && countRanges() > 1;
@@ -172,14 +178,14 @@ public final class MergerRouter implements Router {
         int sliceCount = SLICES_PER_RANGE * countRanges();
         int partitionCount = readers.getPartitionCount();
         for (int slice = 0; slice < sliceCount; slice++) {
-            BitSet subset = new BitSet();
-            subset.set(slice * partitionCount / sliceCount, (slice + 1) * partitionCount / sliceCount);
-            subset.and(partitions);
-            if (!subset.isEmpty()) {
+            int start = partitions.nextSetBit(slice * partitionCount / sliceCount);
+            int end = (slice + 1) * partitionCount / sliceCount;
+            if (start >= 0 && start < end) {
                 BatchTarget owner = current.get(findOwnerIndex(slice, usableIndexes));
-                partitionsByOwner.computeIfAbsent(owner, _ -> new BitSet()).or(subset);
+                partitionsByOwner.computeIfAbsent(owner, _ -> new BitSet()).set(start, end);
             }
         }
+        partitionsByOwner.values().forEach(owned -> owned.and(partitions));
         return partitionsByOwner;
     }
 

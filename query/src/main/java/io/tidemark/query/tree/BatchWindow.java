@@ -17,6 +17,7 @@ final class BatchWindow<T> {
     private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
     private final Scheduler scheduler;
+    private final double phase;
     private final Consumer<List<T>> dispatcher;
 
     // Guarded by this.
@@ -24,8 +25,10 @@ final class BatchWindow<T> {
     private long intervalNanos;
     private long nextDispatchNanos;
 
-    BatchWindow(Scheduler scheduler, Consumer<List<T>> dispatcher) {
+    /** @param phase the fraction of an interval by which dispatches follow its multiples on the wall clock */
+    BatchWindow(Scheduler scheduler, double phase, Consumer<List<T>> dispatcher) {
         this.scheduler = scheduler;
+        this.phase = phase;
         this.dispatcher = dispatcher;
         nextDispatchNanos = scheduler.readNanos();
     }
@@ -54,13 +57,18 @@ final class BatchWindow<T> {
         }
     }
 
+    private long computeNanosToNextTick() {
+        return intervalNanos - Math.floorMod(scheduler.readWallClockNanos() - (long) (phase * intervalNanos), intervalNanos);
+    }
+
     private void dispatchItems() {
         List<T> due;
         synchronized (this) {
 
             // One unused interval is kept, so that the second lane of a lone hybrid query does not wait.
             long nowNanos = scheduler.readNanos();
-            nextDispatchNanos = nowNanos + intervalNanos - Math.clamp(nowNanos - nextDispatchNanos, 0, intervalNanos);
+            boolean wasIdle = nowNanos - nextDispatchNanos >= intervalNanos;
+            nextDispatchNanos = nowNanos + (wasIdle || intervalNanos == 0 ? 0 : computeNanosToNextTick());
             due = items;
             items = new ArrayList<>();
             intervalNanos = 0;

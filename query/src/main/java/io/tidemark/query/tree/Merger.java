@@ -14,33 +14,45 @@ import io.tidemark.query.stream.BatchSink;
 import io.tidemark.query.stream.BatchTarget;
 import io.tidemark.query.stream.InboundBatch;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** A broker's merger. It sends the batches of all roots to its readers together, and merges each query's results. Thread-safe. */
 final class Merger implements BatchTarget {
+    /** Roots dispatch at phase 0, and their messages have this share of an interval to arrive. */
+    private static final double DISPATCH_PHASE = 0.35;
+
+    /** Results that complete within this fraction of an interval share a message to their root. */
+    private static final int FLUSHES_PER_INTERVAL = 4;
+
     private final ReaderRouter router;
     private final ScatterRunner runner;
     private final Scheduler scheduler;
     private final ResultQuota resultQuota;
     private final BatchWindow<MergeTask> window;
+    private final BatchWindow<InboundBatch> flushWindow;
     private final Queue<MergeTask> localTasks = new ConcurrentLinkedQueue<>();
     private final LongAdder remoteQueryCount = new LongAdder();
+
+    private volatile long intervalNanos;
 
     Merger(ReaderRouter router, ScatterRunner runner, Scheduler scheduler, ResultQuota resultQuota) {
         this.router = router;
         this.runner = runner;
         this.scheduler = scheduler;
         this.resultQuota = resultQuota;
-        window = new BatchWindow<>(scheduler, this::dispatchTasks);
+        window = new BatchWindow<>(scheduler, DISPATCH_PHASE, this::dispatchTasks);
+        flushWindow = new BatchWindow<>(scheduler, 0, batches -> batches.forEach(InboundBatch::flushResults));
+    }
+
+    /** Sets the time between dispatches under load. */
+    void setIntervalNanos(long intervalNanos) {
+        this.intervalNanos = intervalNanos;
     }
 
     long getRemoteQueryCount() {
@@ -51,7 +63,7 @@ final class Merger implements BatchTarget {
     void acceptBatches(List<InboundBatch> batches) {
         List<MergeTask> tasks = new ArrayList<>();
         for (InboundBatch inbound : batches) {
-            MergeTask task = new MergeTask(inbound.getBatch(), inbound.getDeadline(), new RemoteSink(inbound));
+            MergeTask task = new MergeTask(inbound.getBatch(), inbound.getDeadline(), new RemoteSink(inbound, this));
             inbound.addCancellationListener(task::cancelTask);
             remoteQueryCount.add(inbound.getBatch().queryCount());
             tasks.add(task);
@@ -101,23 +113,20 @@ final class Merger implements BatchTarget {
 
     private void addTasks(List<MergeTask> tasks) {
         if (!tasks.isEmpty()) {
-            window.addItems(
-                    tasks,
-                    BatchWindow.computeIntervalNanos(router.pool()
-                            .estimateReaderCount(tasks.getFirst().batch.scope().partitions())));
+            window.addItems(tasks, intervalNanos);
         }
     }
 
     private void dispatchTasks(List<MergeTask> tasks) {
         Set<BatchTarget> targets = new LinkedHashSet<>();
-        for (MergeTask task : tasks) {
-            task.scatter.complete(runner.startScatter(task.batch, task, router, targets));
+        for (List<MergeTask> group : JoinedBatch.groupTasks(tasks)) {
+            new JoinedBatch(group, resultQuota, scheduler).startScatter(runner, router, targets);
         }
         targets.forEach(BatchTarget::flushBatches);
     }
 
     /** Replaces the results for a root that does not read, because no reservation on this broker covers them. */
-    private record RemoteSink(InboundBatch batch) implements BatchSink {
+    private record RemoteSink(InboundBatch batch, Merger merger) implements BatchSink {
         private static final ReaderResponse REFUSAL = ResultMerger.createFailure(
                 new TidemarkException(ErrorCode.OVERLOADED, "The broker has not read the merger's earlier responses"));
 
@@ -133,70 +142,7 @@ final class Merger implements BatchTarget {
 
         @Override
         public void flushResults() {
-            batch.flushResults();
-        }
-    }
-
-    private final class MergeTask implements Scatter.Listener {
-        final QueryBatch batch;
-        final CompletableFuture<Scatter> scatter = new CompletableFuture<>();
-        private final Deadline deadline;
-        private final BatchSink sink;
-        private final ResultReservation[] reservations;
-
-        MergeTask(QueryBatch batch, Deadline deadline, BatchSink sink) {
-            this.batch = batch;
-            this.deadline = deadline;
-            this.sink = sink;
-            reservations = new ResultReservation[batch.queryCount()];
-            Arrays.setAll(
-                    reservations,
-                    _ -> new ResultReservation(resultQuota, batch.scope().collectionId()));
-        }
-
-        void cancelTask() {
-            var _ = scatter.thenAccept(Scatter::cancelBatch);
-        }
-
-        @Override
-        public Deadline getDeadline(int queryIndex) {
-            return deadline;
-        }
-
-        @Override
-        public ResultReservation getReservation(int queryIndex) {
-            return reservations[queryIndex];
-        }
-
-        @Override
-        public void completeQuery(int queryIndex, List<ReaderResponse> parts) {
-            if (parts.getFirst().getHits().getFacetsCount() == 0) {
-                mergeResults(queryIndex, parts);
-                return;
-            }
-            // Facets can have millions of values.
-            scheduler.startTask(() -> {
-                mergeResults(queryIndex, parts);
-                sink.flushResults();
-            });
-        }
-
-        private void mergeResults(int queryIndex, List<ReaderResponse> parts) {
-            try {
-                sink.addResult(queryIndex, ResultMerger.mergeResults(parts));
-            } finally {
-                reservations[queryIndex].releaseBytes();
-            }
-        }
-
-        @Override
-        public void reportMissingPartitions(BitSet partitions) {
-            sink.reportMissingPartitions(ByteString.copyFrom(partitions.toByteArray()));
-        }
-
-        @Override
-        public void flushResults() {
-            sink.flushResults();
+            merger.flushWindow.addItems(List.of(batch), merger.intervalNanos / FLUSHES_PER_INTERVAL);
         }
     }
 }

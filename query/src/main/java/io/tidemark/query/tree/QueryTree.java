@@ -1,5 +1,6 @@
 package io.tidemark.query.tree;
 
+import io.tidemark.query.route.Router;
 import com.google.common.collect.Lists;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.MergerState;
@@ -40,6 +41,12 @@ public final class QueryTree implements AutoCloseable {
     /** A read waits for half of this in each of its rounds. */
     private static final long MAX_LOAD_INTERVAL_NANOS = 5_000_000;
 
+    /**
+     * With more open queries, fetches from many readers travel in the mergers' messages. That costs a second hop, and saves a
+     * message for each document.
+     */
+    private static final int MAX_DIRECT_FETCH_QUERY_COUNT = 48;
+
     private final Scheduler scheduler;
     private final ResultQuota resultQuota;
     private final ReaderPool readers;
@@ -48,7 +55,9 @@ public final class QueryTree implements AutoCloseable {
     private final ScatterRunner runner;
     private final Merger merger;
 
-    /** For searches of many readers, whose messages have a budget. */
+    private final BatchWindow<RootQuery> mergerWindow;
+
+    /** For searches that the root sends to many readers, whose messages have a budget. */
     private final BatchWindow<RootQuery> wideWindow;
 
     /** For all other queries, of all collections and both lanes. */
@@ -77,8 +86,9 @@ public final class QueryTree implements AutoCloseable {
         runner = new ScatterRunner(new OutageDiagnosis(readers), scheduler);
         merger = new Merger(readerRouter, runner, scheduler, resultQuota);
         mergerRouter = new MergerRouter(brokerName, readersPerMerger, readers, merger, links, scheduler);
-        wideWindow = new BatchWindow<>(scheduler, this::dispatchQueries);
-        narrowWindow = new BatchWindow<>(scheduler, this::dispatchQueries);
+        mergerWindow = new BatchWindow<>(scheduler, 0, queries -> dispatchQueries(queries, mergerRouter));
+        wideWindow = new BatchWindow<>(scheduler, 0, queries -> dispatchQueries(queries, readerRouter));
+        narrowWindow = new BatchWindow<>(scheduler, 0, queries -> dispatchQueries(queries, readerRouter));
     }
 
     public ReaderPool getReaders() {
@@ -100,33 +110,33 @@ public final class QueryTree implements AutoCloseable {
     }
 
     public void submitQuery(RootQuery query) {
+        ReaderRequest request = query.request();
+        int openCount = openQueryCount.incrementAndGet();
+        boolean usesMergers = (!request.hasFetch() || openCount > MAX_DIRECT_FETCH_QUERY_COUNT)
+                && mergerRouter.needsMergers(query.scope().partitions());
         int readerCount = readers.estimateReaderCount(query.scope().partitions());
         long loadIntervalNanos = Math.clamp(
-                (openQueryCount.incrementAndGet() - MAX_UNBATCHED_QUERY_COUNT) * INTERVAL_NANOS_PER_QUERY,
-                0,
-                MAX_LOAD_INTERVAL_NANOS);
-        if (QueryCost.isExpensive(query.request())) {
-            dispatchQueries(List.of(query));
-        } else if (readerCount <= MAX_UNBATCHED_READER_COUNT
-                || query.request().hasFetch()
-                || query.request().getIsProbe()) {
+                (openCount - MAX_UNBATCHED_QUERY_COUNT) * INTERVAL_NANOS_PER_QUERY, 0, MAX_LOAD_INTERVAL_NANOS);
+        if (QueryCost.isExpensive(request)) {
+            dispatchQueries(List.of(query), usesMergers ? mergerRouter : readerRouter);
+        } else if (usesMergers) {
+            mergerWindow.addItems(List.of(query), computeMergerIntervalNanos());
+        } else if (readerCount <= MAX_UNBATCHED_READER_COUNT || request.hasFetch() || request.getIsProbe()) {
             narrowWindow.addItems(List.of(query), loadIntervalNanos);
         } else {
-            int targetCount = usesMergers(query) ? mergerRouter.countRanges() : readerCount;
             wideWindow.addItems(
-                    List.of(query), Math.max(loadIntervalNanos, BatchWindow.computeIntervalNanos(targetCount)));
+                    List.of(query), Math.max(loadIntervalNanos, BatchWindow.computeIntervalNanos(readerCount)));
         }
     }
 
-    /** A fetch has other partitions for each query, so a merger could save no message. */
-    private boolean usesMergers(RootQuery query) {
-        return !query.request().hasFetch()
-                && mergerRouter.needsMergers(query.scope().partitions());
+    /** Roots and mergers have one interval, so that a merger dispatches soon after the batches of all roots have arrived. */
+    private long computeMergerIntervalNanos() {
+        return BatchWindow.computeIntervalNanos(mergerRouter.computeMaxFanOut());
     }
 
     private record BatchKey(BatchScope scope, int timeoutMs) {}
 
-    private void dispatchQueries(List<RootQuery> queries) {
+    private void dispatchQueries(List<RootQuery> queries, Router router) {
         Map<BatchKey, List<RootQuery>> batches = new LinkedHashMap<>();
         for (RootQuery query : queries) {
             batches.computeIfAbsent(new BatchKey(query.scope(), query.deadline().timeoutMs()), _ -> new ArrayList<>())
@@ -136,7 +146,7 @@ public final class QueryTree implements AutoCloseable {
         batches.forEach((key, members) -> runner.startScatter(
                 QueryBatch.encodeQueries(key.scope, Lists.transform(members, RootQuery::request)),
                 new RootListener(members, openQueryCount),
-                usesMergers(members.getFirst()) ? mergerRouter : readerRouter,
+                router,
                 targets));
         targets.forEach(BatchTarget::flushBatches);
     }
@@ -175,6 +185,7 @@ public final class QueryTree implements AutoCloseable {
         if (!isClosed) {
             readers.refreshConnections(assignments);
             mergerRouter.refreshPeers(assignments);
+            merger.setIntervalNanos(computeMergerIntervalNanos());
             if (!isRelayScheduled) {
                 relayProgress();
             }

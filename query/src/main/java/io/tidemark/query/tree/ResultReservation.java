@@ -4,7 +4,7 @@ import io.tidemark.api.proto.ReaderResponse;
 
 /** The memory of one query's results, from their arrival until its owner has consumed them. Thread-safe. */
 public final class ResultReservation {
-    /** The limits on the number of reads bound the sum of these. */
+    /** A query may exceed its acquired bytes by this much, so most results skip the shared quota. The limits on reads bound the sum. */
     private static final long UNCOUNTED_BYTES = 4 << 10;
 
     /** The objects of a parsed hit or document, without the contents of its fields. */
@@ -28,7 +28,7 @@ public final class ResultReservation {
                 + ENTRY_BYTES
                         * (result.getHits().getIdsCount()
                                 + result.getDocuments().getDocumentsCount());
-        if (totalBytes <= UNCOUNTED_BYTES) {
+        if (totalBytes <= acquiredBytes + UNCOUNTED_BYTES) {
             return true;
         }
         if (isReleased || !quota.tryAcquireBytes(collectionId, totalBytes - acquiredBytes)) {

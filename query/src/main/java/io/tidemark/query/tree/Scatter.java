@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>Its results cover its partitions.
  *   <li>A target reports a failure that no other can mask, or all of a partition's targets have refused it.
- *   <li>Its deadline passes, or its batch is cancelled.
+ *   <li>Its deadline passes, or it is cancelled.
  * </ul>
  */
 final class Scatter {
@@ -78,6 +78,7 @@ final class Scatter {
     private final List<List<ReaderResponse>> parts = new ArrayList<>();
     private final BitSet oversizedQueries = new BitSet(0);
     private @Nullable BitSet queriesWithPermit;
+    private boolean hasRepeats;
     private boolean hasUnflushedResults;
     private boolean hasReportedMissingPartitions;
 
@@ -125,12 +126,16 @@ final class Scatter {
         return isFinished;
     }
 
-    /** Ends the batch without results. */
-    void cancelBatch() {
+    /** Ends the queries from index {@code start} to before {@code end} without results. Targets learn of it once none is open. */
+    void cancelQueries(int start, int end) {
         runEvent(() -> {
-            openQueries.stream().forEach(query -> listener.getReservation(query).releaseBytes());
-            openQueries.clear();
-            parts.clear();
+            for (int query = start; query < end; query++) {
+                if (openQueries.get(query)) {
+                    openQueries.clear(query);
+                    parts.set(query, List.of());
+                    listener.getReservation(query).releaseBytes();
+                }
+            }
         });
     }
 
@@ -172,6 +177,7 @@ final class Scatter {
     }
 
     private void repeatQueries(BitSet queries, List<Route> routes) {
+        hasRepeats = true;
         QueryBatch selected = batch.selectQueries(queries);
         for (Route route : routes) {
             startAttempt(selected.withPartitions(route.partitions()), queries, route);
@@ -223,7 +229,7 @@ final class Scatter {
 
     /** A result cannot be split by partition, so it is useless once another has covered one of its partitions. */
     private boolean isUseful(Attempt attempt, int query) {
-        return openQueries.get(query) && attempt.isSubsetOf(missingPartitions.get(query));
+        return openQueries.get(query) && (!hasRepeats || attempt.isSubsetOf(missingPartitions.get(query)));
     }
 
     private void addResult(int query, BitSet partitions, ReaderResponse result) {

@@ -1,8 +1,8 @@
 package io.tidemark.exchange;
 
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import io.tidemark.query.Scheduler;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;

@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.search.RankedHit.LaneRank;
 import io.tidemark.query.merge.LaneHit;
+import io.tidemark.query.merge.Scored;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
@@ -98,19 +99,8 @@ final class FusedRanking extends AbstractList<RankedHit> {
 
     private boolean ranksBefore(int entry, int other) {
         return scores[entry] == scores[other]
-                ? compareIds(hits[entry].id(), hits[other].id()) < 0
+                ? Scored.compareIds(hits[entry].id(), hits[other].id()) < 0
                 : scores[entry] > scores[other];
-    }
-
-    /** Compares unsigned bytes. Equal ranks of the two lanes tie, and protobuf's comparator allocates two iterators. */
-    private static int compareIds(ByteString id, ByteString other) {
-        for (int index = 0; index < Math.min(id.size(), other.size()); index++) {
-            int order = Byte.compareUnsigned(id.byteAt(index), other.byteAt(index));
-            if (order != 0) {
-                return order;
-            }
-        }
-        return id.size() - other.size();
     }
 
     @Override

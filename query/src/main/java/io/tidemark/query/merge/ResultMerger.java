@@ -1,12 +1,12 @@
 package io.tidemark.query.merge;
 
-import io.tidemark.query.batch.ByteStrings;
 import com.google.common.collect.Lists;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocuments;
+import io.tidemark.query.batch.ByteStrings;
 import java.util.List;
 
 /**

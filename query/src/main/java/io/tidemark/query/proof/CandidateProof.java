@@ -2,10 +2,7 @@ package io.tidemark.query.proof;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.SortKey;
-import io.tidemark.api.proto.Candidates;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Statistics;
@@ -34,8 +31,8 @@ public final class CandidateProof {
      * @param result merged over all partitions
      */
     public static @Nullable List<LaneHit> proveTopHits(KeywordRequest request, ReaderResponse result) {
-        Candidates candidates = parseCandidates(result.getCandidates());
-        checkArgument(candidates.getFloorsCount() > 0, "A result of kind %s has no floor", result.getKindCase());
+        CandidateColumns candidates = new CandidateColumns(result.getCandidates());
+        checkArgument(candidates.maxFloor >= 0, "A result of kind %s has no floor", result.getKindCase());
         Statistics exact = result.getStatistics();
         double[] idfs = computeIdfs(exact);
         int hitCount = request.getHitCount();
@@ -45,10 +42,7 @@ public final class CandidateProof {
             return null;
         }
         List<LaneHit> hits = ranking.elements();
-        float floor = 0;
-        for (int i = 0; i < candidates.getFloorsCount(); i++) {
-            floor = Math.max(floor, candidates.getFloors(i));
-        }
+        float floor = candidates.maxFloor;
         // Scores are positive, so a floor of 0 withholds no row.
         boolean isProved = floor == 0
                 || (hits.size() == hitCount
@@ -57,16 +51,16 @@ public final class CandidateProof {
     }
 
     /** Returns the exact score of each group of rows with one signature. */
-    private static float[] scoreGroups(Candidates candidates, double[] idfs, Statistics exact) {
+    private static float[] scoreGroups(CandidateColumns candidates, double[] idfs, Statistics exact) {
         double averageLength = Bm25Formula.computeAverageLength(exact);
-        float[] scores = new float[candidates.getIdCountsCount()];
+        float[] scores = new float[candidates.idCounts.length()];
         int position = 0;
         for (int group = 0; group < scores.length; group++) {
-            double lengthNorm = Bm25Formula.computeLengthNorm(candidates.getSignatures(position++), averageLength);
+            double lengthNorm = Bm25Formula.computeLengthNorm(candidates.signatures.get(position++), averageLength);
             double sum = 0;
-            for (int termCount = candidates.getSignatures(position++); termCount > 0; termCount--, position += 2) {
+            for (int termCount = candidates.signatures.get(position++); termCount > 0; termCount--, position += 2) {
                 sum += Bm25Formula.computeTermScore(
-                        idfs[candidates.getSignatures(position)], candidates.getSignatures(position + 1), lengthNorm);
+                        idfs[candidates.signatures.get(position)], candidates.signatures.get(position + 1), lengthNorm);
             }
             scores[group] = (float) sum;
         }
@@ -74,7 +68,7 @@ public final class CandidateProof {
     }
 
     /** Returns one ranking for each group that fewer than {@code hitCount} groups outscore. Each group has a row. */
-    private static List<Ranking<LaneHit>> listLeadingGroups(Candidates candidates, float[] scores, int hitCount) {
+    private static List<Ranking<LaneHit>> listLeadingGroups(CandidateColumns candidates, float[] scores, int hitCount) {
         float[] ascendingScores = scores.clone();
         Arrays.sort(ascendingScores);
         float minimumScore = scores.length > hitCount ? ascendingScores[scores.length - hitCount] : 0;
@@ -83,7 +77,7 @@ public final class CandidateProof {
         for (int group = 0; group < scores.length; group++) {
             float score = scores[group];
             int idStart = idEnd;
-            idEnd += candidates.getIdCounts(group);
+            idEnd += candidates.idCounts.get(group);
             if (score < minimumScore) {
                 continue;
             }
@@ -91,11 +85,11 @@ public final class CandidateProof {
                     new ComputedList<>(
                             idEnd - idStart,
                             i -> new LaneHit(
-                                    candidates.getIds(idStart + i),
+                                    candidates.getId(idStart + i),
                                     score,
-                                    candidates.getCommitTimestamps(idStart + i),
+                                    candidates.commitTimestamps.get(idStart + i),
                                     SortKey.MISSING)),
-                    candidates.getTruncations(group)));
+                    candidates.isTruncated(group)));
         }
         return groups;
     }
@@ -131,13 +125,5 @@ public final class CandidateProof {
                 idfs,
                 term -> Bm25Formula.computeIdf(statistics.getDocumentCount(), statistics.getDocumentFrequencies(term)));
         return idfs;
-    }
-
-    private static Candidates parseCandidates(ByteString serialized) {
-        try {
-            return Candidates.parseFrom(serialized.toByteArray());
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("A reader's candidates are not a serialized Candidates message", e);
-        }
     }
 }

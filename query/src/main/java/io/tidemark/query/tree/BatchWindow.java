@@ -58,7 +58,8 @@ final class BatchWindow<T> {
     }
 
     private long computeNanosToNextTick() {
-        return intervalNanos - Math.floorMod(scheduler.readWallClockNanos() - (long) (phase * intervalNanos), intervalNanos);
+        return intervalNanos
+                - Math.floorMod(scheduler.readWallClockNanos() - (long) (phase * intervalNanos), intervalNanos);
     }
 
     private void dispatchItems() {

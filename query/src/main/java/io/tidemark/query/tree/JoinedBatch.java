@@ -38,7 +38,10 @@ final class JoinedBatch implements Scatter.Listener {
         this.scheduler = scheduler;
         for (MergeTask task : tasks) {
             for (int index = 0; index < task.batch().queryCount(); index++) {
-                queries.add(new Query(task, index, new ResultReservation(quota, task.batch().scope().collectionId())));
+                queries.add(new Query(
+                        task,
+                        index,
+                        new ResultReservation(quota, task.batch().scope().collectionId())));
             }
         }
     }
@@ -52,7 +55,8 @@ final class JoinedBatch implements Scatter.Listener {
                 groups.add(List.of(task));
                 continue;
             }
-            JoinKey key = new JoinKey(task.batch().scope(), Integer.highestOneBit(task.deadline().timeoutMs()));
+            JoinKey key = new JoinKey(
+                    task.batch().scope(), Integer.highestOneBit(task.deadline().timeoutMs()));
             List<MergeTask> group = openGroups.get(key);
             if (group == null || group.size() == MAX_TASK_COUNT) {
                 group = new ArrayList<>();

@@ -1,9 +1,9 @@
 package io.tidemark.query.tree;
 
-import io.tidemark.query.route.Router;
 import com.google.common.collect.Lists;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.MergerState;
+import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.Scheduler;
@@ -15,6 +15,7 @@ import io.tidemark.query.route.OutageDiagnosis;
 import io.tidemark.query.route.ProgressRelay;
 import io.tidemark.query.route.ReaderPool;
 import io.tidemark.query.route.ReaderRouter;
+import io.tidemark.query.route.Router;
 import io.tidemark.query.stream.BatchTarget;
 import io.tidemark.query.stream.InboundStream;
 import io.tidemark.query.stream.Link;

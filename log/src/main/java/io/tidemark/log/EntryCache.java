@@ -56,7 +56,7 @@ final class EntryCache {
         }
     }
 
-    private synchronized @Nullable IndexedRecords findRecords(long index) {
+    synchronized @Nullable IndexedRecords findRecords(long index) {
         return recordsByIndex.get(index);
     }
 

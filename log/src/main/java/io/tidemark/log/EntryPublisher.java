@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Pushes one member's entries to its subscribers, in at most two pages for each cut. One thread serves all streams that
- * are current; a stream that is behind may read the disk, so it catches up on a thread of its own. Thread-safe.
+ * are current; streams that are behind may read the disk, so they share a second thread, which also bounds the CPU time that
+ * they take from appends. The page of a change feed has a thread of its own. Thread-safe.
  */
 final class EntryPublisher implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntryPublisher.class);
@@ -21,7 +22,9 @@ final class EntryPublisher implements AutoCloseable {
     private final ShardMember member;
     private final FeedPageBudget feedPageBudget;
     private final Set<EntryStream> streams = ConcurrentHashMap.newKeySet();
+    private final CatchUpScheduler catchUpScheduler = new CatchUpScheduler();
     private final Thread thread;
+    private final Thread catchUpThread;
 
     private EntryPublisher(ShardMember member, FeedPageBudget feedPageBudget) {
         this.feedPageBudget = feedPageBudget;
@@ -30,12 +33,17 @@ final class EntryPublisher implements AutoCloseable {
                 .name("log-publisher-" + member.getShardId())
                 .daemon()
                 .unstarted(this::runLoop);
+        this.catchUpThread = Thread.ofPlatform()
+                .name("log-catch-up-" + member.getShardId())
+                .daemon()
+                .unstarted(this::runCatchUpLoop);
     }
 
     static EntryPublisher start(ShardMember member, FeedPageBudget feedPageBudget) {
         EntryPublisher publisher = new EntryPublisher(member, feedPageBudget);
         member.setApplyListener(publisher::publishDuePages);
         publisher.thread.start();
+        publisher.catchUpThread.start();
         return publisher;
     }
 
@@ -80,6 +88,14 @@ final class EntryPublisher implements AutoCloseable {
         }
     }
 
+    private void runCatchUpLoop() {
+        while (!Thread.interrupted()) {
+            if (!catchUpScheduler.runRound()) {
+                LockSupport.park();
+            }
+        }
+    }
+
     private void removeStream(EntryStream stream) {
         streams.remove(stream);
         member.setSubscriberCount(streams.size());
@@ -88,10 +104,11 @@ final class EntryPublisher implements AutoCloseable {
     @Override
     public void close() {
         thread.interrupt();
+        catchUpThread.interrupt();
     }
 
-    /** The call is used by the catch-up thread while {@code isCatchingUp}, and otherwise by the publisher's thread. */
-    private final class EntryStream {
+    /** The call is used by another thread while {@code isCatchingUp}, and otherwise by the publisher's thread. */
+    private final class EntryStream implements CatchUpScheduler.LaggingStream {
         private final StreamRequest request;
         private final RecordFilter filter;
         private final ServerCallStreamObserver<EntryPage> call;
@@ -119,20 +136,44 @@ final class EntryPublisher implements AutoCloseable {
                 isBehind = true;
                 // The page of a change feed must not delay those of readers.
                 if (!request.getIsSinglePage() && isWritable()) {
-                    sendPage();
+                    sendPage(ShardMember.MAX_PAGE_LOAD_BYTES);
                 }
             }
             // A new stream gets a page even without progress, so that the subscriber learns the preferred member.
             if (isBehind && isWritable()) {
                 isCatchingUp = true;
-                Thread.ofVirtual().name("log-catch-up").start(this::catchUp);
+                if (request.getIsSinglePage()) {
+                    Thread.ofVirtual().name("log-feed-page").start(this::sendFeedPage);
+                } else {
+                    catchUpScheduler.addStream(this);
+                    LockSupport.unpark(catchUpThread);
+                }
             }
         }
 
-        private void catchUp() {
-            while (isBehind && isWritable()) {
-                sendPage();
+        private void sendFeedPage() {
+            sendPage(ShardMember.MAX_PAGE_LOAD_BYTES);
+            endCatchUp();
+        }
+
+        @Override
+        public long getPosition() {
+            return position;
+        }
+
+        @Override
+        public boolean sendCatchUpPage(int maxLoadBytes) {
+            if (isWritable()) {
+                sendPage(maxLoadBytes);
+                if (isBehind) {
+                    return true;
+                }
             }
+            endCatchUp();
+            return false;
+        }
+
+        private void endCatchUp() {
             isCatchingUp = false;
             LockSupport.unpark(thread);
         }
@@ -147,13 +188,14 @@ final class EntryPublisher implements AutoCloseable {
             return !isBlocked;
         }
 
-        private void sendPage() {
+        private void sendPage(int maxLoadBytes) {
             try {
                 long appliedIndex = member.getAppliedIndex();
                 EntryPage page = member.readPage(
                         position,
                         filter,
                         /* isPrefetch= */ position > request.getAfterIndex(),
+                        maxLoadBytes,
                         sizeBytes -> !request.getIsSinglePage() || reservation.tryAddEntry(sizeBytes));
                 boolean isOversized =
                         request.getMaxPageBytes() > 0 && page.getSerializedSize() > request.getMaxPageBytes();

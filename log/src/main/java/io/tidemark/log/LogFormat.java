@@ -70,6 +70,11 @@ final class LogFormat {
         }
     }
 
+    /** Returns the position in its batch of the record at {@code index}. */
+    static int getPosition(RecordList records, int index) {
+        return records.getPositionsCount() == 0 ? index : records.getPositions(index);
+    }
+
     static ByteString encodePartitions(BitSet partitions) {
         return ByteString.copyFrom(partitions.toByteArray());
     }

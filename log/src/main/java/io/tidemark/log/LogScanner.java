@@ -116,23 +116,23 @@ final class LogScanner implements AutoCloseable {
     private boolean scanRange(ShardRange range, RecordSink sink) throws InterruptedException {
         ShardReader reader = readers.computeIfAbsent(range.getShardId(), this::openReader);
         for (Entry entry = reader.takeEntry(range); entry != null; entry = reader.takeEntry(range)) {
-            long commitTs = range.getFirstCommitTs() + (entry.getFirstSequence() - range.getFirstSequence());
+            long firstCommitTs = range.getFirstCommitTs() + (entry.getFirstSequence() - range.getFirstSequence());
             // Not aliased: a consumer that retains one id must not retain the whole entry.
             RecordList records = LogFormat.parseMessage(
                     RecordList.parser(), entry.getRecords().newCodedInput());
-            for (WriteRecord record : records.getRecordsList()) {
+            for (int index = 0; index < records.getRecordsCount(); index++) {
+                WriteRecord record = records.getRecords(index);
+                long commitTs = firstCommitTs + LogFormat.getPosition(records, index);
                 if (commitTs > positionTs) {
                     positionTs = commitTs;
-                    boolean isSelected = record.getCollectionId() != 0;
                     boolean isVoid = commitTs > LogFormat.getCommitDeadlineTs(record, entry.getCommitDeadlineTs())
                             || LogFormat.isRevoked(range, entry.getCommitDeadlineTs())
                             || LogFormat.hasPatchConflict(range, commitTs)
                             || LogFormat.hasLostName(view, record, commitTs);
-                    if (isSelected && !isVoid && !sink.acceptRecord(commitTs, record)) {
+                    if (!isVoid && !sink.acceptRecord(commitTs, record)) {
                         return false;
                     }
                 }
-                commitTs++;
             }
         }
         return true;

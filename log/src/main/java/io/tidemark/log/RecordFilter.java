@@ -24,7 +24,7 @@ sealed interface RecordFilter {
 
     boolean matchesEntry(EntrySummary entry);
 
-    /** Returns a serialized {@link RecordList} in which a record that the filter rejects is empty. */
+    /** Returns a serialized {@link RecordList} of the records that the filter selects. */
     ByteString selectRecords(EntrySummary entry, IndexedRecords records) throws IOException;
 
     /** Selects the operations of some partitions, for a subscription. */

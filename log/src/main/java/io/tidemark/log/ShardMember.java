@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.log.ShardState.Checkpoint;
@@ -41,12 +42,14 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     /** An entry above this size is a single large write. */
     static final int LARGE_ENTRY_BYTES = 2 * LogWriter.MAX_BATCH_BYTES;
 
+    /** The most that one page loads into the cache, unless its first entry is larger. */
+    static final int MAX_PAGE_LOAD_BYTES = 4 << 20;
+
     /** A lagging member sends all its subscribers to the leader, so one pause must not count as lag. */
     private static final int MAX_LAGGING_CHECK_COUNT = 10;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardMember.class);
     private static final int PAGE_BYTES = 512 << 10;
-    private static final int MAX_PAGE_READ_BYTES = 4 << 20;
     private static final int MAX_PAGE_ENTRY_COUNT = 4096;
 
     private final int shardId;
@@ -132,7 +135,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
 
     /** Returns a bounded page of the applied entries above {@code afterIndex}. May block on the disk. */
     EntryPage readPage(long afterIndex, RecordFilter filter) throws IOException {
-        return readPage(afterIndex, filter, /* isPrefetch= */ false, _ -> true);
+        return readPage(afterIndex, filter, /* isPrefetch= */ false, MAX_PAGE_LOAD_BYTES, _ -> true);
     }
 
     /**
@@ -140,8 +143,11 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
      *
      * <p>A consumer must not hold a large entry of each shard, so one is only ever the first entry of a page. With
      * {@code isPrefetch}, that page has {@code required_bytes} instead of entries.
+     *
+     * @param maxLoadBytes the page ends once the entries that were not cached have this size
      */
-    EntryPage readPage(long afterIndex, RecordFilter filter, boolean isPrefetch, IntPredicate memoryCheck)
+    EntryPage readPage(
+            long afterIndex, RecordFilter filter, boolean isPrefetch, int maxLoadBytes, IntPredicate memoryCheck)
             throws IOException {
         List<EntrySummary> entries = state.listEntries(afterIndex, MAX_PAGE_ENTRY_COUNT);
         if (entries == null) {
@@ -153,7 +159,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
                 .setThroughIndex(afterIndex)
                 .setAppliedIndex(getAppliedIndex())
                 .setPreferredMember(findPreferredMember());
-        long readBytes = 0;
+        long loadedBytes = 0;
         long pageBytes = 0;
         for (EntrySummary entry : entries) {
             if (entry.sizeBytes() > LARGE_ENTRY_BYTES && filter.matchesEntry(entry)) {
@@ -177,12 +183,15 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
                         .withDescription("This member of log shard " + shardId + " is sending too many large writes")
                         .asRuntimeException();
             }
-            IndexedRecords records = cache.getRecords(entry.index());
+            IndexedRecords records = cache.findRecords(entry.index());
+            if (records == null) {
+                records = cache.getRecords(entry.index());
+                loadedBytes += entry.sizeBytes();
+            }
             ByteString selected = filter.selectRecords(entry, records);
             pageEntry.setCommitDeadlineTs(entry.commitDeadlineTs()).setRecords(selected);
-            readBytes += records.getBytes().size();
             pageBytes += selected.size();
-            if (pageBytes >= PAGE_BYTES || readBytes >= MAX_PAGE_READ_BYTES) {
+            if (pageBytes >= PAGE_BYTES || loadedBytes >= maxLoadBytes) {
                 break;
             }
         }
@@ -203,11 +212,13 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     }
 
     private boolean hasManySubscribers() {
-        return controller.getView().getAssignments().stream()
-                .filter(assignment -> !Assignments.isBroker(assignment))
-                .skip(MAX_LEADER_SUBSCRIBER_COUNT)
-                .findAny()
-                .isPresent();
+        int subscriberCount = 0;
+        for (Assignment assignment : controller.getView().getAssignments()) {
+            if (!Assignments.isBroker(assignment) && ++subscriberCount > MAX_LEADER_SUBSCRIBER_COUNT) {
+                return true;
+            }
+        }
+        return false;
     }
 
     int getShardId() {

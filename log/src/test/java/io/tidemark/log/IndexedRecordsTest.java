@@ -9,7 +9,9 @@ import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.log.proto.RecordList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -34,18 +36,29 @@ class IndexedRecordsTest {
                             ByteString.copyFromUtf8("x").concat(bytes).toByteArray())
                     .substring(1));
 
-            assertThat(RecordList.parseFrom(indexed.selectPartitions(partitions))
-                            .getRecordsList())
+            assertThat(expandSlice(indexed.selectPartitions(partitions), records.size()))
                     .as("seed %d", seed)
                     .isEqualTo(records.stream()
                             .map(record -> selectPartitions(record, partitions))
                             .toList());
-            assertThat(RecordList.parseFrom(indexed.selectCollection(100)).getRecordsList())
+            assertThat(expandSlice(indexed.selectCollection(100), records.size()))
                     .as("seed %d", seed)
                     .isEqualTo(records.stream()
                             .map(record -> record.getCollectionId() == 100 ? record : WriteRecord.getDefaultInstance())
                             .toList());
         }
+    }
+
+    /** Returns the default instance at each position that the slice omits. */
+    private static List<WriteRecord> expandSlice(ByteString bytes, int recordCount) throws IOException {
+        RecordList slice = RecordList.parseFrom(bytes);
+        assertThat(slice.getRecordsList()).doesNotContain(WriteRecord.getDefaultInstance());
+        assertThat(slice.getPositionsList()).isSorted().doesNotHaveDuplicates().hasSize(slice.getRecordsCount());
+        List<WriteRecord> records = new ArrayList<>(Collections.nCopies(recordCount, WriteRecord.getDefaultInstance()));
+        for (int index = 0; index < slice.getRecordsCount(); index++) {
+            records.set(LogFormat.getPosition(slice, index), slice.getRecords(index));
+        }
+        return records;
     }
 
     private static WriteRecord selectPartitions(WriteRecord record, BitSet partitions) {

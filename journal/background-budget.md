@@ -61,3 +61,18 @@ no C2. Flushing 74,000 three-word documents took 35 s, and 5 s with C2 and some 
 
 An indexer cannot see the searches of other processes on its machine. On 6 shared cores its drain takes 1.3, which saturates a cluster at 70% of its
 goodput. Its own threads' waiting time is a weak signal, and an import raises it too. Readers could report their spare share through the controller.
+
+## Why long trials fail below short ones
+
+`real-text` passed 1,657 queries/s for 5 s, and failed 1,483 in a trial of 40 s, with `steady_state`. I suspected that paced flushes fell behind. That was wrong:
+a failed trial stops early, before its third merge, so it always fails that gate too. The late seconds were those in which a merge ran or was installed.
+Sampled each second at 2,700 `whole-corpus` queries/s, the indexer's tasks took 0 to 1.0 of the 8 cores, and the readers' seals, merges and installations 0 to 0.7.
+
+I then paced regular flushes too, with at least an eighth of the indexer's cores, and gave consecutive partitions distant flush phases.
+
+| `real-text`, 1,450 queries/s, AVX2, a shared host | First pair | Second pair |
+|---|---|---|
+| Unchanged | 5.0% refused | p99 95 ms |
+| Paced | 5.1% refused | p99 327 ms |
+
+The host's speed differed by 15% between the pairs, which is more than the expected gain of 6%. With no gain shown, the change is not kept.

@@ -63,9 +63,6 @@ final class PinnedCursorsScenario extends Scenario {
     void runScenario(Testbed testbed, Verdict verdict) throws IOException {
         double cursorRate = CursorPool.computeRequestRate(CURSOR_COUNT + SPARE_CURSOR_COUNT);
         double rate = Math.max(LOAD_SHARE * findGoodput(testbed, verdict, 600), cursorRate + MIN_WORKLOAD_QUERY_RATE);
-        // A killed broker leaves writes of unknown outcome. The log may not reach back to the start of the goodput
-        // search.
-        testbed.mirror.applyRecordedWrites();
         Duration openingDuration = RESTART_INTERVAL.multipliedBy(RESTARTED_NODES.size());
         Traffic traffic = new Traffic(testbed, verdict, rate, openingDuration.plus(CursorPool.CURSOR_DURATION));
         CursorPool cursors =

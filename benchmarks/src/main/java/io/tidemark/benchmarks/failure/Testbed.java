@@ -93,6 +93,8 @@ final class Testbed implements AutoCloseable {
         if (goodput == 0) {
             throw new IllegalStateException("no rate passes the gates, even without a fault");
         }
+        // Writes of unknown outcome are settled from the log, which will not reach back to the search after the faults.
+        mirror.applyRecordedWrites();
         return goodput;
     }
 

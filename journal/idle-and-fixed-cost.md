@@ -65,4 +65,4 @@ The last row's median is worse. Its new build lost the controller's leader and a
 for an acknowledgment and 176 to 185 ms for a delivery. Slicing entries took 9% of the CPU.
 
 The cold nodes did not keep up: most writes failed in the first 40 s, at up to 9 cores. Lagging readers missed the entry cache (100 MB with these 1.6 GB heaps), and
-loading entries again took 22% of the CPU during the recovery. Catch-up has no CPU limit yet.
+loading entries again took 22% of the CPU during the recovery. [log-catch-up.md](log-catch-up.md) has the fix.

@@ -17,7 +17,7 @@ cut: 32,000 a second with 4 shards and 20 cuts.
 | Cache | Loaded on the first read, so a follower without subscribers keeps nothing. 4 MiB for each subscriber, up to a sixteenth of the heap. | A fixed 16 MiB, filled on apply: under a second of a bulk load, after which each slow reader reads the disk by itself. |
 | When to send | With more than 16 assignments, after each cut. With fewer, also one page ahead of the cut, which keeps the latency of a lone write. An entry is sent after 200 ms at most, because the member may be cut off from the sequencer. | For each entry. |
 | Which member | With more than 16 assignments, a subscriber stays at its random first member, and the leader announces each commit index at once. | Counting streams on each member. Not built: a full leader would send subscribers to a follower that sends them back. |
-| Threads | One for each shard serves the current streams. A stream that is behind gets a virtual thread. | A thread for each stream. |
+| Threads | One for each shard serves the current streams. Streams that are behind [share another](log-catch-up.md). | A thread for each stream. |
 
 My first version sent a follower's subscribers to the leader whenever it was one 100 ms check behind the cuts. Nothing sends them
 back, so garbage collections alone would have undone the spread. I saw that on reading the code; the lag must now last for 1 s.

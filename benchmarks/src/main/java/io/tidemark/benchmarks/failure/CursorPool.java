@@ -6,7 +6,6 @@ import io.tidemark.benchmarks.replay.ReplayListener;
 import io.tidemark.benchmarks.replay.Replayer;
 import io.tidemark.benchmarks.replay.SearchEngine;
 import io.tidemark.benchmarks.replay.Timing;
-import io.tidemark.benchmarks.workload.NdjsonReader;
 import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.client.Hit;
 import io.tidemark.client.Json;
@@ -21,21 +20,24 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 
 /**
  * Keeps a number of hybrid cursors open. Each reads its pages over a minute, and then compares them with one page of the
  * same total length at the same snapshot.
  */
-final class CursorPool {
+public final class CursorPool {
     static final Duration CURSOR_DURATION = Duration.ofMinutes(1);
 
     private static final int PAGE_COUNT = 3;
     private static final int PAGE_SIZE = 10;
     private static final Duration PAGE_INTERVAL = CURSOR_DURATION.dividedBy(PAGE_COUNT - 1);
 
+    public record Outcome(long maxOpenCount, long comparedCount, long shiftedCount, long failedPageCount, Map<String, String> failureExamples) {}
+
     private final SearchEngine engine;
     private final ReplayListener listener;
-    private final List<Workload.QueryLine> queries;
+    private final Supplier<Workload.QueryLine> queries;
     private final int cursorCount;
     private final AtomicInteger openCount = new AtomicInteger();
     private final LongAccumulator maxOpenCount = new LongAccumulator(Math::max, 0);
@@ -44,11 +46,11 @@ final class CursorPool {
     private final LongAdder failedPageCount = new LongAdder();
     private final Map<String, String> failureExamples = new ConcurrentHashMap<>();
 
-    CursorPool(SearchEngine engine, ReplayListener listener, Workload workload, int cursorCount) {
+    public CursorPool(SearchEngine engine, ReplayListener listener, Supplier<Workload.QueryLine> queries, int cursorCount) {
         this.engine = engine;
         this.listener = listener;
         this.cursorCount = cursorCount;
-        queries = NdjsonReader.readAllRecords(workload.getQueriesFile(), Workload.QueryLine.class);
+        this.queries = queries;
     }
 
     /** Returns the requests a second that keep {@code cursorCount} cursors open. */
@@ -57,13 +59,13 @@ final class CursorPool {
     }
 
     /** Opens cursors at a constant rate for {@code duration}, and returns when the last one has ended. */
-    void runCursors(Duration duration) {
+    public void runCursors(Duration duration) {
         long startNanos = System.nanoTime();
         long intervalNanos = CURSOR_DURATION.toNanos() / cursorCount;
         try (BoundedExecutor cursors = new BoundedExecutor(Integer.MAX_VALUE)) {
             for (int index = 0; index * intervalNanos < duration.toNanos(); index++) {
                 long dueNanos = startNanos + index * intervalNanos;
-                Workload.QueryLine query = queries.get(index % queries.size());
+                Workload.QueryLine query = queries.get();
                 Replayer.waitUntil(dueNanos);
                 cursors.submitTask(() -> runCursor(query, dueNanos));
             }
@@ -129,6 +131,10 @@ final class CursorPool {
             listener.onPageRefused(labels, failure, new Timing(dueNanos, sentNanos, System.nanoTime()));
             throw failure;
         }
+    }
+
+    public Outcome getOutcome() {
+        return new Outcome(maxOpenCount.get(), comparedCount.sum(), shiftedCount.sum(), failedPageCount.sum(), Map.copyOf(failureExamples));
     }
 
     void checkCursors(Verdict verdict, int requiredOpenCount) {

@@ -29,6 +29,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import io.tidemark.benchmarks.failure.CursorPool;
+import io.tidemark.benchmarks.replay.BoundedExecutor;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +60,7 @@ final class ReplayCommand implements Callable<Integer> {
             SearchEngine engine,
             Replayer replayer,
             StatusSampler statusSampler,
+            BoundedExecutor cursorPools,
             @Nullable CommitRecorder commits) {}
 
     @Spec
@@ -70,11 +74,18 @@ final class ReplayCommand implements Callable<Integer> {
 
     @Option(
             names = "--rate",
-            required = true,
             split = ",",
             paramLabel = "N",
             description = "Queries a second from all clients together; several run in turn.")
-    private List<Double> rates;
+    private List<Double> rates = new ArrayList<>();
+
+    @Option(
+            names = "--phase",
+            split = ",",
+            paramLabel = Phase.FORMAT,
+            converter = Phase.Converter.class,
+            description = "In place of --rate: trials with their own durations, samples a class and open cursors.")
+    private List<Phase> explicitPhases = new ArrayList<>();
 
     @Option(
             names = "--change-rate",
@@ -109,15 +120,11 @@ final class ReplayCommand implements Callable<Integer> {
     private int samplesPerClass = 100;
 
     private volatile boolean isStopped;
+    private volatile boolean hasShiftedPage;
 
     @Override
     public Integer call() throws IOException {
-        if (samplesPerClass < 1
-                || rates.stream().anyMatch(rate -> !(rate > 0))
-                || (changeRate != null && !(changeRate >= 0))) {
-            throw new IllegalArgumentException(
-                    "--rate and --samples-per-class must be positive, and --change-rate not negative");
-        }
+        List<Phase> phases = listPhases();
         // After SIGTERM, the commit record must still be written, or no later answer could be checked.
         CompletableFuture<Boolean> completion = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -139,8 +146,8 @@ final class ReplayCommand implements Callable<Integer> {
                     ? new CommitRecorder(replay, retryingClient.getStatus().watermarkTs())
                     : null;
             StreamedWorkload workload = replay.createWorkload();
-            try (Replayer replayer = new Replayer(engine, workload)) {
-                runTrials(new Client(engine, replayer, sampler, commits));
+            try (Replayer replayer = new Replayer(engine, workload); BoundedExecutor cursorPools = new BoundedExecutor(phases.size())) {
+                runTrials(new Client(engine, replayer, sampler, cursorPools, commits), phases);
             } finally {
                 if (commits != null) {
                     String collection = workload.listCollections().getFirst().collection();
@@ -151,18 +158,27 @@ final class ReplayCommand implements Callable<Integer> {
         } finally {
             completion.complete(true);
         }
-        return 0;
+        return hasShiftedPage ? 1 : 0;
     }
 
-    private void runTrials(Client client) throws IOException {
+    private List<Phase> listPhases() {
+        if (rates.isEmpty() == explicitPhases.isEmpty()) {
+            throw new IllegalArgumentException("pass either --rate or --phase");
+        }
+        return rates.isEmpty() ? explicitPhases : rates.stream()
+                .map(rate -> new Phase(rate, Objects.requireNonNullElse(changeRate, rate * StreamedWorkload.CHANGES_PER_QUERY), trialOptions.getDuration(), samplesPerClass, 0))
+                .toList();
+    }
+
+    private void runTrials(Client client, List<Phase> phases) throws IOException {
         Instant trialStart = Instant.ofEpochSecond(startTime);
-        for (double rate : rates) {
+        for (Phase phase : phases) {
             Duration startCpuTime = readCpuTime();
-            ClientTrial trial = runTrial(client, rate, trialStart);
+            ClientTrial trial = runTrial(client, phase, trialStart);
             if (trial == null) {
                 return;
             }
-            Duration trialTime = trialOptions.getWarmUp().plus(trialOptions.getDuration());
+            Duration trialTime = trialOptions.getWarmUp().plus(phase.duration());
             double coreCount = (double) readCpuTime().minus(startCpuTime).toMillis() / trialTime.toMillis();
             Files.writeString(
                     resultFile,
@@ -180,37 +196,53 @@ final class ReplayCommand implements Callable<Integer> {
         }
     }
 
+    /** Opens cursors until the trial ends. Their later pages overlap the next trial, whose latencies omit them. */
+    private void runCursors(SearchEngine engine, ReplayListener listener, Phase phase, Instant trialStart) {
+        CursorPool cursors = new CursorPool(engine, listener, options.createWorkload(-trialStart.getEpochSecond())::readQuery, Math.ceilDiv(phase.cursorCount(), options.getShard().count()));
+        cursors.runCursors(trialOptions.getWarmUp().plus(phase.duration()));
+        CursorPool.Outcome outcome = cursors.getOutcome();
+        if (outcome.shiftedCount() > 0) {
+            hasShiftedPage = true;
+        }
+        spec.commandLine().getOut().println("This client's cursors: " + Json.MAPPER.writeValueAsString(outcome));
+    }
+
     private static Duration readCpuTime() {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
     }
 
     /** A client that is late shortens its warm-up, so that all clients measure the same period. Returns null if stopped. */
-    private @Nullable ClientTrial runTrial(Client client, double rate, Instant trialStart) {
+    private @Nullable ClientTrial runTrial(Client client, Phase phase, Instant trialStart) {
         Instant measuredStart = trialStart.plus(trialOptions.getWarmUp());
         long startNanos = System.nanoTime()
                 + Duration.between(Instant.now(), measuredStart).toNanos();
-        long endNanos = startNanos + trialOptions.getDuration().toNanos();
+        long endNanos = startNanos + phase.duration().toNanos();
         if (System.nanoTime() - startNanos > 0) {
-            throw new IllegalStateException("the trial at rate " + rate + " had to start by " + measuredStart
+            throw new IllegalStateException("the trial at rate " + phase.rate() + " had to start by " + measuredStart
                     + "; pass a later --start-time or a longer --warm-up");
         }
         Replayer.waitUntil(startNanos - trialOptions.getWarmUp().toNanos());
         Shard shard = options.getShard();
-        double writeRate = changeRate == null
-                ? client.replayer().computeWriteRate(rate)
-                : changeRate / StreamedWorkload.CHANGES_PER_WRITE;
+        double rate = phase.rate();
+        double writeRate = phase.changeRate() / StreamedWorkload.CHANGES_PER_WRITE;
         LatencyRecorder recorder = new LatencyRecorder(new StalenessTracker(), startNanos);
         CompletableFuture<List<ClusterStatus>> statuses = CompletableFuture.supplyAsync(
                 () -> client.statusSampler().sampleStatus(rate, startNanos, endNanos), Thread::startVirtualThread);
-        int sampleCount = Math.ceilDiv(samplesPerClass, shard.count());
+        int sampleCount = Math.max(1, Math.ceilDiv(phase.samplesPerClass(), shard.count()));
         // The clients take their samples in turn.
         long sampleOffsetNanos = (endNanos - startNanos) / sampleCount * shard.index() / shard.count();
         AnswerSampler answers = new AnswerSampler(
-                client.engine(), startNanos + sampleOffsetNanos, trialOptions.getDuration(), sampleCount);
+                client.engine(), startNanos + sampleOffsetNanos, phase.duration(), sampleCount);
         List<ReplayListener> listeners =
                 new ArrayList<>(List.of(recorder, client.statusSampler().timeSeries()));
         if (client.commits() != null) {
-            listeners.addAll(List.of(client.commits(), answers));
+            listeners.add(client.commits());
+            if (shard.index() < phase.samplesPerClass()) {
+                listeners.add(answers);
+            }
+        }
+        if (phase.cursorCount() > 0) {
+            client.cursorPools().submitTask(() -> runCursors(client.engine(), recorder, phase, trialStart));
         }
         client.replayer()
                 .replayWorkload(
@@ -227,7 +259,7 @@ final class ReplayCommand implements Callable<Integer> {
                 shard.index(),
                 shard.count(),
                 rate,
-                trialOptions.getDuration().toMillis(),
+                phase.duration().toMillis(),
                 recorder.encodeLatencies(),
                 TrialReport.Backlog.of(statuses.join(), trialOptions.getDuration()),
                 answers.listSamples(),

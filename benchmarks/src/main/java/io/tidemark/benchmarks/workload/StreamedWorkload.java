@@ -9,7 +9,7 @@ public final class StreamedWorkload implements RequestSource {
     /** A ticket merge, 8% of the requests, changes two documents; some merges become edits. */
     public static final double CHANGES_PER_WRITE = 1.07;
 
-    private static final int CHANGES_PER_QUERY = 2;
+    public static final int CHANGES_PER_QUERY = 2;
 
     private final TenantSizes sizes;
     // Writes change a tenant's state, so each stream has its own copy.

@@ -33,7 +33,12 @@ public final class CursorPool {
     private static final int PAGE_SIZE = 10;
     private static final Duration PAGE_INTERVAL = CURSOR_DURATION.dividedBy(PAGE_COUNT - 1);
 
-    public record Outcome(long maxOpenCount, long comparedCount, long shiftedCount, long failedPageCount, Map<String, String> failureExamples) {}
+    public record Outcome(
+            long maxOpenCount,
+            long comparedCount,
+            long shiftedCount,
+            long failedPageCount,
+            Map<String, String> failureExamples) {}
 
     private final SearchEngine engine;
     private final ReplayListener listener;
@@ -46,7 +51,8 @@ public final class CursorPool {
     private final LongAdder failedPageCount = new LongAdder();
     private final Map<String, String> failureExamples = new ConcurrentHashMap<>();
 
-    public CursorPool(SearchEngine engine, ReplayListener listener, Supplier<Workload.QueryLine> queries, int cursorCount) {
+    public CursorPool(
+            SearchEngine engine, ReplayListener listener, Supplier<Workload.QueryLine> queries, int cursorCount) {
         this.engine = engine;
         this.listener = listener;
         this.cursorCount = cursorCount;
@@ -134,7 +140,12 @@ public final class CursorPool {
     }
 
     public Outcome getOutcome() {
-        return new Outcome(maxOpenCount.get(), comparedCount.sum(), shiftedCount.sum(), failedPageCount.sum(), Map.copyOf(failureExamples));
+        return new Outcome(
+                maxOpenCount.get(),
+                comparedCount.sum(),
+                shiftedCount.sum(),
+                failedPageCount.sum(),
+                Map.copyOf(failureExamples));
     }
 
     void checkCursors(Verdict verdict, int requiredOpenCount) {

@@ -1,9 +1,12 @@
 package io.tidemark.benchmarks.failure;
 
+import com.google.common.collect.Iterators;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.benchmarks.goodput.Gate;
 import io.tidemark.benchmarks.goodput.TrialReport;
 import io.tidemark.benchmarks.replay.BoundedExecutor;
+import io.tidemark.benchmarks.workload.NdjsonReader;
+import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.benchmarks.workload.WorkloadGenerator;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,11 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Iterator;
-import com.google.common.collect.Iterators;
-import io.tidemark.benchmarks.workload.NdjsonReader;
-import io.tidemark.benchmarks.workload.Workload;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import picocli.CommandLine.Command;
@@ -69,9 +69,9 @@ final class PinnedCursorsScenario extends Scenario {
         double rate = Math.max(LOAD_SHARE * findGoodput(testbed, verdict, 600), cursorRate + MIN_WORKLOAD_QUERY_RATE);
         Duration openingDuration = RESTART_INTERVAL.multipliedBy(RESTARTED_NODES.size());
         Traffic traffic = new Traffic(testbed, verdict, rate, openingDuration.plus(CursorPool.CURSOR_DURATION));
-        Iterator<Workload.QueryLine> queries = Iterators.cycle(NdjsonReader.readAllRecords(testbed.workload.getQueriesFile(), Workload.QueryLine.class));
-        CursorPool cursors =
-                new CursorPool(testbed.engine, traffic, queries::next, CURSOR_COUNT + SPARE_CURSOR_COUNT);
+        Iterator<Workload.QueryLine> queries = Iterators.cycle(
+                NdjsonReader.readAllRecords(testbed.workload.getQueriesFile(), Workload.QueryLine.class));
+        CursorPool cursors = new CursorPool(testbed.engine, traffic, queries::next, CURSOR_COUNT + SPARE_CURSOR_COUNT);
         List<DiskSample> samples = new ArrayList<>();
         System.gc();
         traffic.startReplay(cursorRate, List.of());

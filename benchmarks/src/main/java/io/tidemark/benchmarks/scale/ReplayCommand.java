@@ -1,6 +1,7 @@
 package io.tidemark.benchmarks.scale;
 
 import io.tidemark.benchmarks.TrialOptions;
+import io.tidemark.benchmarks.failure.CursorPool;
 import io.tidemark.benchmarks.failure.FailoverEngine;
 import io.tidemark.benchmarks.goodput.AnswerSampler;
 import io.tidemark.benchmarks.goodput.LatencyRecorder;
@@ -8,6 +9,7 @@ import io.tidemark.benchmarks.goodput.StalenessTracker;
 import io.tidemark.benchmarks.goodput.StatusSampler;
 import io.tidemark.benchmarks.goodput.TimeSeries;
 import io.tidemark.benchmarks.goodput.TrialReport;
+import io.tidemark.benchmarks.replay.BoundedExecutor;
 import io.tidemark.benchmarks.replay.ReplayListener;
 import io.tidemark.benchmarks.replay.Replayer;
 import io.tidemark.benchmarks.replay.SearchEngine;
@@ -30,8 +32,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import io.tidemark.benchmarks.failure.CursorPool;
-import io.tidemark.benchmarks.replay.BoundedExecutor;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -146,7 +146,8 @@ final class ReplayCommand implements Callable<Integer> {
                     ? new CommitRecorder(replay, retryingClient.getStatus().watermarkTs())
                     : null;
             StreamedWorkload workload = replay.createWorkload();
-            try (Replayer replayer = new Replayer(engine, workload); BoundedExecutor cursorPools = new BoundedExecutor(phases.size())) {
+            try (Replayer replayer = new Replayer(engine, workload);
+                    BoundedExecutor cursorPools = new BoundedExecutor(phases.size())) {
                 runTrials(new Client(engine, replayer, sampler, cursorPools, commits), phases);
             } finally {
                 if (commits != null) {
@@ -165,9 +166,16 @@ final class ReplayCommand implements Callable<Integer> {
         if (rates.isEmpty() == explicitPhases.isEmpty()) {
             throw new IllegalArgumentException("pass either --rate or --phase");
         }
-        return rates.isEmpty() ? explicitPhases : rates.stream()
-                .map(rate -> new Phase(rate, Objects.requireNonNullElse(changeRate, rate * StreamedWorkload.CHANGES_PER_QUERY), trialOptions.getDuration(), samplesPerClass, 0))
-                .toList();
+        return rates.isEmpty()
+                ? explicitPhases
+                : rates.stream()
+                        .map(rate -> new Phase(
+                                rate,
+                                Objects.requireNonNullElse(changeRate, rate * StreamedWorkload.CHANGES_PER_QUERY),
+                                trialOptions.getDuration(),
+                                samplesPerClass,
+                                0))
+                        .toList();
     }
 
     private void runTrials(Client client, List<Phase> phases) throws IOException {
@@ -198,7 +206,11 @@ final class ReplayCommand implements Callable<Integer> {
 
     /** Opens cursors until the trial ends. Their later pages overlap the next trial, whose latencies omit them. */
     private void runCursors(SearchEngine engine, ReplayListener listener, Phase phase, Instant trialStart) {
-        CursorPool cursors = new CursorPool(engine, listener, options.createWorkload(-trialStart.getEpochSecond())::readQuery, Math.ceilDiv(phase.cursorCount(), options.getShard().count()));
+        CursorPool cursors = new CursorPool(
+                engine,
+                listener,
+                options.createWorkload(-trialStart.getEpochSecond())::readQuery,
+                Math.ceilDiv(phase.cursorCount(), options.getShard().count()));
         cursors.runCursors(trialOptions.getWarmUp().plus(phase.duration()));
         CursorPool.Outcome outcome = cursors.getOutcome();
         if (outcome.shiftedCount() > 0) {
@@ -231,8 +243,8 @@ final class ReplayCommand implements Callable<Integer> {
         int sampleCount = Math.max(1, Math.ceilDiv(phase.samplesPerClass(), shard.count()));
         // The clients take their samples in turn.
         long sampleOffsetNanos = (endNanos - startNanos) / sampleCount * shard.index() / shard.count();
-        AnswerSampler answers = new AnswerSampler(
-                client.engine(), startNanos + sampleOffsetNanos, phase.duration(), sampleCount);
+        AnswerSampler answers =
+                new AnswerSampler(client.engine(), startNanos + sampleOffsetNanos, phase.duration(), sampleCount);
         List<ReplayListener> listeners =
                 new ArrayList<>(List.of(recorder, client.statusSampler().timeSeries()));
         if (client.commits() != null) {

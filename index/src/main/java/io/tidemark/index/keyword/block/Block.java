@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class Block {
     public final Rows rows;
-    public final GroupGainCache groupGains = new GroupGainCache();
     final VisibilityCache visibilityCache = new VisibilityCache();
     final LiveCounts liveCounts = new LiveCounts();
 

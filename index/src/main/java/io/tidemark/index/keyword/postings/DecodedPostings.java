@@ -6,7 +6,7 @@ package io.tidemark.index.keyword.postings;
  */
 public final class DecodedPostings {
     /** A caller drains the postings once they exceed this number, so that they stay in the L1 cache. */
-    public static final int MAX_PENDING_COUNT = 2048;
+    public static final int MAX_PENDING_COUNT = 768;
     /** A head's list can have every row. */
     public static final int CAPACITY = MAX_PENDING_COUNT + LengthRange.MAX_ROW_COUNT + Postings.DECODE_PADDING;
     /** Fewer postings take the lengths of their steps, which are tighter than the range's line. */

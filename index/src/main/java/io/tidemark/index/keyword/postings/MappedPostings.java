@@ -1,6 +1,5 @@
 package io.tidemark.index.keyword.postings;
 
-import org.apache.lucene.util.BitUtil;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.MemoryReader;
 import java.lang.foreign.MemorySegment;
@@ -254,40 +253,6 @@ public final class MappedPostings extends Postings {
             }
         }
         resolveLargeFrequencies(range, buffer.rows, buffer.count, buffer.frequencies, 0);
-    }
-
-    /** Writes each group's highest frequency, if it is above 1, to zeroed {@code values}, and its mask from {@code maskStart}. */
-    void readGroups(LengthRange range, byte[] values, int maskStart) {
-        long[] words = new long[range.getWordCount()];
-        addRows(range, words, 0);
-        for (int word = 0; word < words.length; word++) {
-            BitUtil.VH_LE_LONG.set(values, maskStart + Long.BYTES * word, words[word]);
-        }
-        if (hasColumn(range)) {
-            long address = getSingleAddress(range);
-            for (int group = 0; group < Long.BYTES * words.length; group++) {
-                values[group] = findMaxByte(UncheckedMemory.readLong(address, group));
-            }
-        }
-        long rowsAddress = getCountedRowsAddress(range);
-        long address = getFrequenciesAddress(range);
-        for (int i = 0, size = getCountedListSize(range); i < size; i++) {
-            int group = UncheckedMemory.readChar(rowsAddress, i) / GroupGains.GROUP_ROW_COUNT;
-            values[group] = (byte) Math.max(values[group], UncheckedMemory.readByte(address + i));
-        }
-    }
-
-    /** No byte of {@code word} is negative. */
-    private static byte findMaxByte(long word) {
-        long highBits = 0x8080_8080_8080_8080L;
-        long maxima = word;
-        for (int shift = Integer.SIZE; shift >= Byte.SIZE; shift /= 2) {
-            long others = maxima >>> shift;
-            long differences = (maxima | highBits) - others;
-            long signs = differences & highBits;
-            maxima = others + (differences & (signs - (signs >>> 7)));
-        }
-        return (byte) maxima;
     }
 
     private void readColumn(LengthRange range, PostingBuffer buffer) {

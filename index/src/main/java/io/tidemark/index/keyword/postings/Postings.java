@@ -23,11 +23,6 @@ public abstract sealed class Postings permits ArrayPostings, MappedPostings {
     static final int BITMAP_CODE = 4094;
     static final int COLUMN_CODE = 4095;
 
-    /** Adding the codes of this many rows costs about as much as decoding and adding one posting. */
-    private static final int ROWS_PER_DENSE_POSTING = Integer.getInteger("dp", 128);
-
-    private static final int MIN_DENSE_SIZE = 16;
-
     static final int DIRECTORY_STRIDE = 3;
     static final int COUNTED_START = 1;
     static final int SINGLE_START = 2;
@@ -60,13 +55,6 @@ public abstract sealed class Postings permits ArrayPostings, MappedPostings {
     /** Returns true if the counted tier is a column, with a frequency byte for every row. There is then no single tier. */
     public final boolean hasColumn(LengthRange range) {
         return getSingleCode(range) == COLUMN_CODE;
-    }
-
-    /** Returns true if a scan reads the term's {@link GroupGains} in the range, instead of its tiers. */
-    public final boolean isDense(LengthRange range) {
-        // The code of a bitmap or a column exceeds the limit of any range.
-        return getSingleCode(range) + getCountedListSize(range) > MIN_DENSE_SIZE + range.rowCount() / ROWS_PER_DENSE_POSTING
-                && this instanceof MappedPostings;
     }
 
     public final int getSingleListSize(LengthRange range) {

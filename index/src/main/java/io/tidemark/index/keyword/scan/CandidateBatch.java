@@ -1,6 +1,5 @@
 package io.tidemark.index.keyword.scan;
 
-import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
 
 /** Rows of one range whose bounds are refined together, so that their cache misses overlap. Not thread-safe. */
@@ -19,7 +18,6 @@ final class CandidateBatch {
     // Scratch memory for one step, which removing candidates invalidates.
     final int[] sourceRows = new int[CAPACITY];
     final int[] values = new int[CAPACITY];
-    private final int[] selectedRows = new int[CAPACITY];
 
     /** Removes the candidates whose bits are not set in {@code retained}. */
     void retainCandidates(long retained) {
@@ -30,23 +28,14 @@ final class CandidateBatch {
         count = newCount;
     }
 
-    /** Writes the saturated frequencies of the candidates in {@code selected} to the start of {@link #values}. */
-    void findFrequencies(Postings postings, LengthRange range, long selected) {
-        int selectedCount = 0;
-        for (long bits = selected; bits != 0; bits &= bits - 1) {
-            selectedRows[selectedCount++] = rows[Long.numberOfTrailingZeros(bits)];
-        }
-        postings.findFrequencies(range, selectedRows, selectedCount, values, 0);
-    }
-
     void retainBounds(double minBound) {
-        long missed = 0;
+        int newCount = 0;
         for (int i = 0; i < count; i++) {
-            missed |= (Double.doubleToRawLongBits(bounds[i] - minBound) >>> 63) << i;
+            int retainedBit = (int) (~Double.doubleToRawLongBits(bounds[i] - minBound) >>> 63);
+            moveCandidate(i, newCount);
+            newCount += retainedBit;
         }
-        if (missed != 0) {
-            retainCandidates(missed ^ (-1L >>> -count));
-        }
+        count = newCount;
     }
 
     private void moveCandidate(int from, int to) {

@@ -84,15 +84,17 @@ final class CandidateCollector {
         return getThreshold() * (1 - RELATIVE_MARGIN) - ABSOLUTE_MARGIN;
     }
 
-    /** @param typicalExcess how much rounding usually adds to a bound */
+    /**
+     * @param gainSpan as in {@link CandidatePruner#pruneCandidates}
+     * @param typicalExcess how much rounding usually adds to a bound */
     @SuppressWarnings("ReferenceEquality")
-    void addCandidates(QueryBlock block, LengthRange range, CandidateBatch batch, float typicalExcess) {
+    void addCandidates(QueryBlock block, LengthRange range, CandidateBatch batch, int gainSpan, float typicalExcess) {
         if (ranges.isEmpty() || ranges.getLast().range() != range) {
             ranges.add(new BlockRange(block, range));
         }
         // A row that may fail its text conditions must not raise the threshold.
         if (estimator != null && !block.readsText()) {
-            predictThreshold(estimator, range, batch, typicalExcess);
+            predictThreshold(estimator, range, batch, gainSpan, typicalExcess);
         }
         for (int i = 0; i < batch.count; i++) {
             bounds[count + i] = (float) batch.bounds[i];
@@ -110,10 +112,11 @@ final class CandidateCollector {
     }
 
     private void predictThreshold(
-            ThresholdEstimator histogram, LengthRange range, CandidateBatch batch, float typicalExcess) {
+            ThresholdEstimator histogram, LengthRange range, CandidateBatch batch, int gainSpan, float typicalExcess) {
         for (int i = 0; i < batch.count; i++) {
             // The bound assumes the shortest length of the row's step, and the estimate the longest.
-            float maxNorm = bm25.approximateNorm(range.getMaxLength(batch.rows[i] - range.startRow()));
+            float maxNorm = bm25.approximateNorm(range.getMaxLength(
+                    Math.min(range.rowCount() - 1, (batch.rows[i] - range.startRow()) | (gainSpan - 1))));
             float estimate = (float) batch.bounds[i] * (1 + batch.norms[i]) / (1 + maxNorm) - typicalExcess;
             if (estimate > 0 && batch.bounds[i] < afterScore) {
                 histogram.addScore(estimate);

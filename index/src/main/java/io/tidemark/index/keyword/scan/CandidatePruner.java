@@ -1,6 +1,5 @@
 package io.tidemark.index.keyword.scan;
 
-import io.tidemark.index.keyword.postings.GroupGains;
 import io.tidemark.index.keyword.postings.Gains;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
@@ -16,12 +15,6 @@ final class CandidatePruner {
 
     /** Finding the tied rows costs about as much as scoring this many of them. */
     private static final int MIN_EXCLUDED_TIE_COUNT = 96;
-
-    /** Covers float32 rounding, so that a bound never loses more than a group's gain has added. */
-    private static final double ROUND_DOWN_FACTOR = 1 - 1e-6;
-
-    /** The bounds of rows that tie differ by the rounding of their groups' gains. */
-    private static final double TIE_TOLERANCE = 1e-3;
 
     private final Bm25 bm25;
     private final RangePlan plan;
@@ -51,8 +44,12 @@ final class CandidatePruner {
         return count;
     }
 
-    /** Processes candidates of the block's mask, in the form of {@link ScanBuffers#candidates}. */
-    void pruneCandidates(QueryBlock block, LengthRange range, int[] candidates, int candidateCount) {
+    /**
+     * Processes candidates of the block's mask, in the form of {@link ScanBuffers#candidates}.
+     *
+     * @param gainSpan a power of two: the sums assume the gains of the longest of this many rows
+     */
+    void pruneCandidates(QueryBlock block, LengthRange range, int[] candidates, int candidateCount, int gainSpan) {
         int count = candidateCount;
         for (int next = 0; next < count; ) {
             next = fillBatch(range, candidates, next, count, plan.computeCutoff(computeMinTermBound(block)));
@@ -62,14 +59,13 @@ final class CandidatePruner {
             double minBound = collector.getMinBound();
             computeBounds(block, range, minBound);
             lookUpTerms(block.terms.postings(), range, minBound);
-            refineDenseTerms(block.terms.postings(), range, minBound);
             // A filter would leave too few rows of a tie to recognize it.
             Tie tie = range.isSorted() && block.prefixRows == null ? findTie() : null;
             if (batch.count > 0 && block.needsRowTests()) {
                 batch.retainCandidates(block.testRows(batch));
             }
             if (batch.count > 0) {
-                collector.addCandidates(block, range, batch, plan.getTypicalExcess());
+                collector.addCandidates(block, range, batch, gainSpan, plan.getTypicalExcess());
             }
             if (tie != null && batch.count > 0 && excludeLosingTies(block, range, tie)) {
                 count = block.retainMaskRows(range, candidates, next, count);
@@ -85,22 +81,18 @@ final class CandidatePruner {
         int last = batch.count - 1;
         int tieCount = 0;
         for (int i = 0; i <= last; i++) {
-            tieCount += isNear(batch.bounds[i], batch.bounds[last]) ? 1 : 0;
+            tieCount += batch.bounds[i] == batch.bounds[last] ? 1 : 0;
         }
         return tieCount < Math.max(MIN_TIE_COUNT, batch.count * 3 / 4)
                 ? null
                 : new Tie(batch.bounds[last], (double) tieCount / Math.abs(batch.rows[last] - batch.rows[0]));
     }
 
-    private static boolean isNear(double bound, double tieBound) {
-        return Math.abs(bound - tieBound) <= TIE_TOLERANCE * tieBound;
-    }
-
     /** If the batch's last row is in {@code tie} and loses, removes the tie's later rows from the mask and returns true. */
     private boolean excludeLosingTies(QueryBlock block, LengthRange range, Tie tie) {
         int row = batch.rows[batch.count - 1];
         int endRow = TiedRows.findLengthEnd(block.block, range, row);
-        if (!isNear(batch.bounds[batch.count - 1], tie.bound())
+        if (batch.bounds[batch.count - 1] != tie.bound()
                 || tie.density() * (endRow - row) < MIN_EXCLUDED_TIE_COUNT
                 || !collector.isLosing(range, row)) {
             return false;
@@ -116,21 +108,11 @@ final class CandidatePruner {
         int[] selected = batch.values;
         int count = 0;
         int next = start;
-        while (next < end && count < selected.length) {
-            int first = next;
-            int size = Math.min(Long.SIZE, end - first);
-            long missed = 0;
-            for (int i = 0; i < size; i++) {
-                int candidate = candidates[first + i];
-                double excess =
-                        (candidate >>> Character.SIZE) - cutoff.computeSum(minLengths[(char) candidate >>> shift]);
-                missed |= (Double.doubleToRawLongBits(excess) >>> 63) << i;
-            }
-            long bits = missed ^ (-1L >>> -size);
-            for (; bits != 0 && count < selected.length; bits &= bits - 1) {
-                selected[count++] = candidates[first + Long.numberOfTrailingZeros(bits)];
-            }
-            next += Math.min(size, Long.numberOfTrailingZeros(bits));
+        for (; next < end && count < selected.length; next++) {
+            int candidate = candidates[next];
+            selected[count] = candidate;
+            double excess = (candidate >>> Character.SIZE) - cutoff.computeSum(minLengths[(char) candidate >>> shift]);
+            count += (int) (~Double.doubleToRawLongBits(excess) >>> 63);
         }
         batch.count = count;
         return next;
@@ -163,28 +145,6 @@ final class CandidatePruner {
                 lookUpOpenTerm(Objects.requireNonNull(postings[term]), range, term);
             }
             lookupCount += batch.count;
-            batch.retainBounds(minBound);
-        }
-    }
-
-    /** Replaces the gains of groups with those of the rows. */
-    private void refineDenseTerms(@Nullable Postings[] postings, LengthRange range, double minBound) {
-        for (int index = 0; index < plan.denseCount && batch.count > 0; index++) {
-            GroupGains gains = plan.denseGains[index];
-            long rows = gains.findOverestimatedRows(range, batch.rows, batch.count);
-            if (rows == 0) {
-                continue;
-            }
-            int term = plan.denseTerms[index];
-            batch.findFrequencies(Objects.requireNonNull(postings[term]), range, rows);
-            double idf = bm25.getIdf(term);
-            for (int next = 0; rows != 0; rows &= rows - 1) {
-                int i = Long.numberOfTrailingZeros(rows);
-                float norm = batch.norms[i];
-                float groupImpact = (float) gains.getCode(batch.rows[i] - range.startRow())
-                        / (gains.codesPerGain() * (1 + norm));
-                batch.bounds[i] += idf * (Gains.computeImpact(batch.values[next++], norm) - ROUND_DOWN_FACTOR * groupImpact);
-            }
             batch.retainBounds(minBound);
         }
     }

@@ -1,8 +1,5 @@
 package io.tidemark.index.keyword.scan;
 
-import java.util.Objects;
-import io.tidemark.index.keyword.postings.MappedPostings;
-import io.tidemark.index.keyword.postings.GroupGains;
 import io.tidemark.index.filter.PositionSet;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.block.BlockTerms;
@@ -195,12 +192,6 @@ public final class QueryBlock {
 
     private int findMaskWord(int startWord, int endWord) {
         return filterRows == null ? startWord : filterRows.findNextWord(startWord, endWord);
-    }
-
-    /** Requires that the term {@linkplain Postings#isDense is dense} in the range. */
-    GroupGains loadGains(int term, LengthRange range, float normPerToken) {
-        MappedPostings postings = (MappedPostings) Objects.requireNonNull(terms.postings()[term]);
-        return block.groupGains.loadGains(postings, range, terms.snapshot().ranges.length, normPerToken);
     }
 
     boolean readsText() {

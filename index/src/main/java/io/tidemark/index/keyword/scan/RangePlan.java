@@ -1,6 +1,5 @@
 package io.tidemark.index.keyword.scan;
 
-import io.tidemark.index.keyword.postings.GroupGains;
 import static io.tidemark.index.keyword.scan.TierOrder.estimateCost;
 
 import io.tidemark.index.keyword.postings.Gains;
@@ -24,21 +23,17 @@ final class RangePlan {
     /** The most that the postings of a range can carry into a sparse sum. */
     static final int MAX_CARRY = 4096;
 
-    /** Sums of groups have no carry, but their codes and factors can be 9% too high. */
     private static final int MAX_SUM = 32_700 - MAX_CARRY;
 
-    /** With more postings for its rows, a range's groups are visited instead of its postings. */
-    private static final int ROWS_PER_SPARSE_POSTING = LengthRange.MAX_ROW_COUNT / MAX_CARRY;
-
-    /** The code of a term's highest gain is at least 100, so this respects {@link GroupWeight#MAX_SUM_PER_CODE}. */
-    private static final int MAX_TERM_SUM = 100 * GroupWeight.MAX_SUM_PER_CODE;
+    /** Leaves a {@link GainCurve} its headroom. */
+    private static final int MAX_TERM_SUM = 16_000;
 
     private static final int TYPICAL_ROWS_PER_DENSE_POSTING = 8;
-    /** Visiting all groups, which the first dense term requires. It replaces a second visit of the postings. */
-    private static final int VISITED_ROWS_PER_COST = Integer.getInteger("vc", 64);
+    /** Visiting all rows, which the first bitmap or column requires. It replaces a second visit of the postings. */
+    private static final int TILE_ROWS_PER_COST = 12;
 
     /** The cost of refining a candidate that one posting makes. Its length often rules it out before any lookup. */
-    private static final int SUFFICIENT_POSTING_COST = Integer.getInteger("sp", 10);
+    private static final int SUFFICIENT_POSTING_COST = 10;
 
     /** The cost of refining one candidate and looking it up in one term. */
     static final int LOOKUP_COST = 40;
@@ -47,7 +42,7 @@ final class RangePlan {
      * A tier that is not essential is added for the margin only if it costs at most this many times as much as those before
      * it.
      */
-    private static final int MAX_COST_RATIO = Integer.getInteger("cr", 4);
+    private static final int MAX_COST_RATIO = 4;
 
     /** The margin grows while the lookups of a range cost more than this share of its tiers. */
     private static final double MAX_LOOKUP_SHARE = 0.25;
@@ -56,8 +51,11 @@ final class RangePlan {
     private static final double MIN_MARGIN = 0.05;
     private static final double INITIAL_MARGIN = 0.45;
 
-    /** Codes usually add at most this share of their terms' maximum scores to a bound. */
-    private static final double CODE_EXCESS = Integer.getInteger("ce", 4) / 1000.0;
+    /** A {@link GainCurve} usually adds at most this share of its term's maximum score to a bound. */
+    private static final double COLUMN_EXCESS = 0.03;
+
+    /** It adds this much more if columns decide the ranking, because the best rows then have high frequencies. */
+    private static final double DOMINANT_COLUMN_EXCESS = 0.2;
 
     private static final byte CLOSED = 0;
     private static final byte HALF_OPEN = 1;
@@ -73,22 +71,22 @@ final class RangePlan {
     int countedListCount;
     final int[] singleListTerms;
     int singleListCount;
-    /** Whether a {@link GroupScanner} runs the plan. It then adds all dense terms, and otherwise none is added. */
-    boolean visitsGroups;
-
-    // The added dense terms, with the most selective first.
+    /** The terms whose bitmap or column is added. */
     final int[] denseTerms;
-    final GroupGains[] denseGains;
 
     int denseCount;
     int addedCost;
+    /** An upper bound of the sums. */
+    int maxSum;
+
     /** The result of {@link #listLookupTerms}. */
     final int[] lookupTerms;
 
     private int lookupTermCount;
 
-    /** The sum of the maximum scores of the added dense terms. */
-    private double denseScore;
+    // The sums of the maximum scores of all terms, and of those whose column is added.
+    private double totalScore;
+    private double columnScore;
 
     private final Bm25 bm25;
     private final TierOrder tierOrder;
@@ -123,7 +121,6 @@ final class RangePlan {
         countedListTerms = new int[termCount + 1];
         singleListTerms = new int[termCount + 1];
         denseTerms = new int[termCount];
-        denseGains = new GroupGains[termCount];
         lookupTerms = new int[termCount + 1];
         states = new byte[termCount];
         maxScores = new double[termCount];
@@ -154,8 +151,7 @@ final class RangePlan {
      *
      * @param candidateCount the number of candidates if the caller supplies them, or else -1
      */
-    void chooseTiers(QueryBlock block, LengthRange range, double minBound, int candidateCount) {
-        @Nullable Postings[] postings = block.terms.postings();
+    void chooseTiers(@Nullable Postings[] postings, LengthRange range, double minBound, int candidateCount) {
         computeScale(postings, range);
         scorePerSum = inverseScale / (1 + bm25.approximateNorm((float) range.minLength()));
         assumedSum = 0;
@@ -163,9 +159,11 @@ final class RangePlan {
         countedListCount = 0;
         singleListCount = 0;
         addedCost = 0;
+        maxSum = 0;
         denseCount = 0;
         lookupTermCount = -1;
-        denseScore = 0;
+        totalScore = openScore;
+        columnScore = 0;
         tiers = tierOrder.getTiers(postings, range);
         for (int tier : tiers) {
             int term = TierOrder.getTerm(tier);
@@ -174,8 +172,8 @@ final class RangePlan {
             }
             Postings termPostings = Objects.requireNonNull(postings[term]);
             int cost = estimateCost(termPostings, range, tier);
-            if (denseCount == 0 && termPostings.isDense(range)) {
-                cost += Math.max(0, range.rowCount() / VISITED_ROWS_PER_COST - addedCost);
+            if (denseCount == 0 && isDense(termPostings, range, tier)) {
+                cost += Math.max(0, range.rowCount() / TILE_ROWS_PER_COST - addedCost);
             }
             double missingScore = minBound - (openScore + assumedSum * scorePerSum);
             if (candidateCount >= 0 && cost > LOOKUP_COST / 2 * candidateCount) {
@@ -192,26 +190,7 @@ final class RangePlan {
             }
             addTier(termPostings, range, tier, cost);
         }
-        visitsGroups = denseCount > 0 || addedCost > range.rowCount() / ROWS_PER_SPARSE_POSTING;
-        if (visitsGroups) {
-            addDenseTerms(block, range);
-        }
-    }
-
-    private static final boolean ALL = Boolean.getBoolean("all");
-    private void addDenseTerms(QueryBlock block, LengthRange range) {
-        for (int tier : tiers) {
-            int term = TierOrder.getTerm(tier);
-            if (states[term] == (TierOrder.isSingle(tier) ? HALF_OPEN : OPEN)) {
-                Postings postings = Objects.requireNonNull(block.terms.postings()[term]);
-                if (postings.isDense(range) || (ALL && range.isSorted())) {
-                    addTier(postings, range, tier, estimateCost(postings, range, tier));
-                }
-            }
-        }
-        for (int i = 0; i < denseCount; i++) {
-            denseGains[i] = block.loadGains(denseTerms[i], range, bm25.normPerToken);
-        }
+        maxSum -= assumedSum;
     }
 
     /** Scales the weights so that no sum overflows. Each term rounds up by at most 2. */
@@ -251,6 +230,10 @@ final class RangePlan {
         return cost;
     }
 
+    private static boolean isDense(Postings postings, LengthRange range, int tier) {
+        return TierOrder.isSingle(tier) ? postings.hasBitmap(range) : postings.hasColumn(range);
+    }
+
     /**
      * Estimates the postings of the added tiers that make a row a candidate by themselves, because they reach {@code
      * missingSum}.
@@ -282,19 +265,25 @@ final class RangePlan {
         states[term] = CLOSED;
         if (TierOrder.isSingle(tier)) {
             assumedSum -= getSingleWeight(term);
-            singleListTerms[singleListCount++] = term;
-        } else if (postings.isDense(range)) {
-            openScore -= maxScores[term];
-            denseScore += maxScores[term];
-            denseTerms[denseCount++] = term;
+
         } else {
             openScore -= maxScores[term];
-            countedListTerms[countedListCount] = term;
-            countedListCount += Integer.signum(cost);
-            if (postings.getSingleListSize(range) > 0) {
+            maxSum += (int) (scale * maxGains[term]) + 2;
+
+            if (postings.hasColumn(range)) {
+                columnScore += maxScores[term];
+            } else if (postings.hasBitmap(range) || postings.getSingleListSize(range) > 0) {
                 states[term] = HALF_OPEN;
                 assumedSum += getSingleWeight(term);
             }
+        }
+        if (isDense(postings, range, tier)) {
+            denseTerms[denseCount++] = term;
+        } else if (TierOrder.isSingle(tier)) {
+            singleListTerms[singleListCount++] = term;
+        } else {
+            countedListTerms[countedListCount] = term;
+            countedListCount += Integer.signum(cost);
         }
         addedCost = Math.min(addedCost + cost, Integer.MAX_VALUE / 2);
     }
@@ -319,13 +308,18 @@ final class RangePlan {
         return lookupTermCount;
     }
 
-    /** Returns about how much rounding and codes raise a bound. */
+    /** Returns about how much rounding and the curves of columns raise a bound. */
     float getTypicalExcess() {
-        return (float) (presentCount * scorePerSum / 4 + CODE_EXCESS * denseScore);
+        double columnExcess = COLUMN_EXCESS + DOMINANT_COLUMN_EXCESS * columnScore / totalScore;
+        return (float) (presentCount * scorePerSum / 4 + columnExcess * columnScore);
     }
 
     int countLists() {
         return countedListCount + singleListCount;
+    }
+
+    boolean hasColumns() {
+        return columnScore > 0;
     }
 
     boolean isHalfOpen(int term) {

@@ -4,15 +4,16 @@ import io.tidemark.index.keyword.postings.DecodedPostings;
 import io.tidemark.index.keyword.postings.LengthRange;
 import java.util.Arrays;
 
-/** One thread's memory for scanning. Only the sums have defined contents between ranges. */
+/** One thread's memory for scanning. Only {@link #sums} has defined contents between ranges. */
 final class ScanBuffers {
     private static final ThreadLocal<ScanBuffers> BUFFERS = ThreadLocal.withInitial(ScanBuffers::new);
 
-    /** In the layout of {@link SumKernels}. All are 0 between ranges. */
+    /** In the layout of {@link SumKernels} or {@link TileKernels}. All are 0 between ranges. */
     final int[] sums = new int[LengthRange.MAX_ROW_COUNT];
 
     final DecodedPostings postings = new DecodedPostings();
-    final GroupSums groupSums = new GroupSums();
+    final int[] addends = new int[DecodedPostings.CAPACITY];
+    final Chunk chunk = new Chunk();
 
     /** Each is {@code sum << 16 | offset}. */
     final int[] candidates = new int[LengthRange.MAX_ROW_COUNT];
@@ -30,8 +31,6 @@ final class ScanBuffers {
     void acquireSums() {
         if (isAcquired) {
             Arrays.fill(sums, 0);
-            groupSums.clearRowSums(groupSums.codeSums.length);
-            groupSums.clearGroupSums(groupSums.codeSums.length);
         }
         isAcquired = true;
     }

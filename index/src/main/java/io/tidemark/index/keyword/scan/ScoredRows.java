@@ -1,6 +1,5 @@
 package io.tidemark.index.keyword.scan;
 
-import io.tidemark.index.keyword.postings.GroupGains;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.keyword.term.Buffers;
@@ -20,8 +19,6 @@ final class ScoredRows {
 
     private final double[] norms = new double[rows.length];
     private final double[] sums = new double[rows.length];
-    private final int[] inexactRows = new int[rows.length];
-    private final int[] exactFrequencies = new int[rows.length];
 
     /** The terms that the range has, in query order. */
     private int[] terms = {};
@@ -41,7 +38,7 @@ final class ScoredRows {
      */
     void computeScores(QueryBlock block, LengthRange range, Bm25 bm25) {
 
-        findFrequencies(block, range, bm25.normPerToken);
+        findFrequencies(block.terms.postings(), range);
         for (int i = 0; i < count; i++) {
             norms[i] = bm25.computeNorm(lengths[i]);
             sums[i] = 0;
@@ -55,39 +52,15 @@ final class ScoredRows {
         }
     }
 
-    private void findFrequencies(QueryBlock block, LengthRange range, float normPerToken) {
-        @Nullable Postings[] postings = block.terms.postings();
+    private void findFrequencies(@Nullable Postings[] postings, LengthRange range) {
         terms = Buffers.ensureCapacity(terms, postings.length);
         termCount = 0;
         for (int term = 0; term < postings.length; term++) {
             Postings termPostings = postings[term];
             if (termPostings != null && termPostings.getMaxFrequency(range) > 0) {
-                GroupGains gains = termPostings.isDense(range) && !termPostings.hasColumn(range)
-                        ? block.block.groupGains.findGains(termPostings, range, normPerToken)
-                        : null;
-                if (gains == null) {
-                    termPostings.findExactFrequencies(range, rows, count, frequencies, termCount * count);
-                } else {
-                    findDenseFrequencies(termPostings, gains, range, termCount * count);
-                }
+                termPostings.findExactFrequencies(range, rows, count, frequencies, termCount * count);
                 terms[termCount++] = term;
             }
-        }
-    }
-
-    /** The scan has left the gains in the CPU cache, and they decide most rows. */
-    private void findDenseFrequencies(Postings postings, GroupGains gains, LengthRange range, int start) {
-        long inexact = gains.findMinFrequencies(range, rows, count, frequencies, start);
-        if (inexact == 0) {
-            return;
-        }
-        int inexactCount = 0;
-        for (long bits = inexact; bits != 0; bits &= bits - 1) {
-            inexactRows[inexactCount++] = rows[Long.numberOfTrailingZeros(bits)];
-        }
-        postings.findExactFrequencies(range, inexactRows, inexactCount, exactFrequencies, 0);
-        for (int next = 0; inexact != 0; inexact &= inexact - 1) {
-            frequencies[start + Long.numberOfTrailingZeros(inexact)] = exactFrequencies[next++];
         }
     }
 

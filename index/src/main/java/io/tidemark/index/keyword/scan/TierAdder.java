@@ -1,6 +1,5 @@
 package io.tidemark.index.keyword.scan;
 
-import io.tidemark.index.keyword.postings.GroupGains;
 import io.tidemark.index.keyword.postings.DecodedPostings;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.MappedPostings;
@@ -9,21 +8,15 @@ import io.tidemark.index.memory.Prefetcher;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Adds the lists of a {@link RangePlan} to the sums. Not thread-safe. */
+/** Adds the tiers of a {@link RangePlan} to the sums. Not thread-safe. */
 final class TierAdder {
     /** The hardware follows fewer lists from one range to the next by itself. */
     private static final int MIN_PREFETCHED_LIST_COUNT = 4;
-
-    /** Clearing the sums of this many rows costs about as much as clearing that of one posting. */
-    private static final int ROWS_PER_CLEARED_POSTING = 24;
 
     private final Bm25 bm25;
     private final RangePlan plan;
     private final ScanBuffers buffers;
     private final Prefetcher prefetcher = Prefetcher.getForThread();
-
-    /** The postings that the group sums have. */
-    private long addedCount;
 
     TierAdder(Bm25 bm25, RangePlan plan, ScanBuffers buffers) {
         this.bm25 = bm25;
@@ -37,7 +30,7 @@ final class TierAdder {
         return buffers.postings.count;
     }
 
-    /** Moves the postings from the buffer to the group sums whenever it has more than {@code maxPendingCount}. */
+    /** Moves the postings from the buffer to the tiles whenever it has more than {@code maxPendingCount}. */
     private void decodeLists(@Nullable Postings[] postings, LengthRange range, int maxPendingCount) {
         prefetchLists(postings, range);
         DecodedPostings decoded = buffers.postings;
@@ -45,7 +38,7 @@ final class TierAdder {
         for (int i = 0; i < plan.countedListCount; i++) {
             int term = plan.countedListTerms[i];
             Postings termPostings = Objects.requireNonNull(postings[term]);
-            int summand = plan.isHalfOpen(term) ? 0 : plan.getSingleWeight(term);
+            int summand = plan.isHalfOpen(term) || termPostings.hasBitmap(range) ? 0 : plan.getSingleWeight(term);
             termPostings.decodeCountedList(range, summand, plan.getWeight(term), decoded);
             if (decoded.count > maxPendingCount || i == plan.countedListCount - 1) {
                 decoded.weighPostings(range, bm25.normPerToken);
@@ -60,9 +53,7 @@ final class TierAdder {
         }
     }
 
-    /** The buffer must then stay unchanged until {@link #clearRowSums}. */
-    void addListsToGroups(@Nullable Postings[] postings, LengthRange range) {
-        addedCount = 0;
+    void addListsToTiles(@Nullable Postings[] postings, LengthRange range) {
         decodeLists(postings, range, DecodedPostings.MAX_PENDING_COUNT);
         drainPostings(0);
     }
@@ -70,17 +61,38 @@ final class TierAdder {
     private void drainPostings(int maxPendingCount) {
         DecodedPostings decoded = buffers.postings;
         if (decoded.count > maxPendingCount) {
-            GroupKernels.addPostings(decoded.values, decoded.count, buffers.groupSums);
-            addedCount += decoded.count;
+            TileKernels.splitPostings(decoded.values, decoded.count, buffers.addends);
+            TileKernels.addPostings(decoded.values, buffers.addends, decoded.count, buffers.sums);
             decoded.count = 0;
         }
     }
 
-    void clearRowSums(LengthRange range) {
-        if (addedCount <= Math.min(DecodedPostings.MAX_PENDING_COUNT, range.rowCount() / ROWS_PER_CLEARED_POSTING)) {
-            GroupKernels.clearPostings(buffers.postings.values, (int) addedCount, buffers.groupSums.rowSums);
-        } else {
-            buffers.groupSums.clearRowSums(GroupGains.countGroups(range));
+    /** Passes the bitmaps to the chunk, which adds them while it drains the tiles. */
+    void selectBitmaps(@Nullable Postings[] postings, LengthRange range) {
+        buffers.chunk.clearBitmaps();
+        for (int i = 0; i < plan.denseCount; i++) {
+            int term = plan.denseTerms[i];
+            if (postings[term] instanceof MappedPostings mapped && mapped.hasBitmap(range)) {
+                buffers.chunk.addBitmap(mapped.getSingleAddress(range), plan.getSingleWeight(term));
+            }
+        }
+    }
+
+    /** Adds the columns to the tiles of offsets [start, end). */
+    void addColumns(@Nullable Postings[] postings, LengthRange range, int start, int end) {
+        float maxNorm = bm25.approximateNorm(range.getMaxLength(Math.min(end, range.rowCount()) - 1));
+        for (int i = 0; i < plan.denseCount; i++) {
+            int term = plan.denseTerms[i];
+            if (postings[term] instanceof MappedPostings mapped && mapped.hasColumn(range)) {
+                GainCurve curve = GainCurve.createCurve(plan.getWeight(term), maxNorm, mapped.getMaxFrequency(range));
+                TileKernels.transposeColumn(
+                        mapped.getSingleAddress(range),
+                        Long.SIZE * range.getWordCount(),
+                        start,
+                        end,
+                        buffers.chunk.frequencyPairs);
+                TileKernels.addColumn(buffers.chunk.frequencyPairs, start, end, curve, buffers.sums);
+            }
         }
     }
 

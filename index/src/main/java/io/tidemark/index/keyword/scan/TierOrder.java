@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TierOrder {
     private static final int COUNTED_POSTING_COST = 2;
-    private static final int DENSE_ROWS_PER_COST = Integer.getInteger("dc", 128);
-
+    private static final int BITMAP_ROWS_PER_COST = 40;
+    private static final int COLUMN_ROWS_PER_COST = 4;
     /** A length class is the exponent and three mantissa bits of 1 plus the range's lowest norm. */
     private static final int CLASS_SHIFT = 20;
 
@@ -38,11 +38,13 @@ final class TierOrder {
 
     /** Returns the cost of adding the tier, in postings of a single list. */
     static int estimateCost(Postings postings, LengthRange range, int tier) {
-        if (postings.isDense(range)) {
-            return isSingle(tier) ? 0 : 1 + range.rowCount() / DENSE_ROWS_PER_COST;
+        if (isSingle(tier)) {
+            return postings.hasBitmap(range)
+                    ? 1 + range.rowCount() / BITMAP_ROWS_PER_COST
+                    : postings.getSingleListSize(range);
         }
-        return isSingle(tier)
-                ? postings.getSingleListSize(range)
+        return postings.hasColumn(range)
+                ? 1 + range.rowCount() / COLUMN_ROWS_PER_COST
                 : COUNTED_POSTING_COST * postings.getCountedListSize(range);
     }
 

@@ -92,18 +92,15 @@ final class TermDictionary implements SegmentTerms {
         prefetcher.keepResult(checksum);
     }
 
-    /** Each of the loops overlaps the cache misses of all terms. */
+    /** Each of the three loops overlaps the cache misses of all terms. */
     @Override
     public @Nullable Postings[] findTerms(TermBatch keys) {
         int[] hashes = keys.getHashes(hashSeed);
         int[] foundTerms = keys.ordinals;
         long[] records = keys.recordOffsets;
-        for (int term = 0; term < keys.count; term++) {
-            records[term] = findRecord(hashes[term], null, term);
-        }
         int foundCount = 0;
         for (int term = 0; term < keys.count; term++) {
-            long record = records[term];
+            long record = findRecord(hashes[term], null, term);
             foundTerms[foundCount] = term;
             records[foundCount] = record;
             foundCount += (int) (~record >>> 63);

@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword.scan;
 
+import io.tidemark.index.keyword.term.Buffers;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.postings.LengthRange;
@@ -57,12 +58,12 @@ final class CandidateCollector {
             Bm25 bm25,
             KeywordRequest request,
             ScoredRowSink sink,
-            ScoredRows scoredRows,
+            ScanBuffers buffers,
             @Nullable ThresholdEstimator estimator,
             float knownThreshold) {
         this.bm25 = bm25;
         this.sink = sink;
-        this.scoredRows = scoredRows;
+        scoredRows = buffers.scoredRows;
         this.estimator = estimator;
         assumedThreshold = Math.max(0, knownThreshold);
         predictionFactor = 1 - request.getFloor().getMargin();
@@ -70,8 +71,10 @@ final class CandidateCollector {
         bounds = new float[3 * sink.getDepth() + 4 * CandidateBatch.CAPACITY];
         rows = new int[bounds.length];
         rangeIndexes = new int[bounds.length];
-        sourceRows = new int[bounds.length];
-        lengths = new int[bounds.length];
+        buffers.sourceRows = Buffers.ensureCapacity(buffers.sourceRows, bounds.length);
+        buffers.lengths = Buffers.ensureCapacity(buffers.lengths, bounds.length);
+        sourceRows = buffers.sourceRows;
+        lengths = buffers.lengths;
     }
 
     /** Returns a score that is not negative. A row with a lower one need not be collected, and may have been skipped. */

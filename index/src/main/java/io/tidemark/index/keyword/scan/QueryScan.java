@@ -96,7 +96,7 @@ public final class QueryScan {
         Pass(ScoredRowSink sink, @Nullable ThresholdEstimator estimator, float knownThreshold) {
             this.sink = sink;
             this.estimator = estimator;
-            collector = new CandidateCollector(bm25, request, sink, buffers.scoredRows, estimator, knownThreshold);
+            collector = new CandidateCollector(bm25, request, sink, buffers, estimator, knownThreshold);
             scanner = new RangeScanner(bm25, buffers, collector);
         }
 

@@ -21,6 +21,10 @@ final class ScanBuffers {
     final CandidateBatch batch = new CandidateBatch();
     final ScoredRows scoredRows = new ScoredRows();
 
+    // Scratch memory of one call of CandidateCollector.scoreCandidates. Each collector grows it to its capacity.
+    int[] sourceRows = {};
+    int[] lengths = {};
+
     private boolean isAcquired;
 
     static ScanBuffers getForThread() {

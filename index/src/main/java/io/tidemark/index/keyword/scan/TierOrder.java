@@ -24,8 +24,12 @@ final class TierOrder {
     private final int[] @Nullable [] ordersByClass = new int[CLASS_COUNT][];
     private final int[] maxLengthsByClass = new int[CLASS_COUNT];
 
+    /** Scratch memory of {@link #sortTiers}. */
+    private final long[] keys;
+
     TierOrder(Bm25 bm25) {
         this.bm25 = bm25;
+        keys = new long[2 * bm25.getTermCount()];
     }
 
     static int getTerm(int tier) {
@@ -66,7 +70,6 @@ final class TierOrder {
     }
 
     private int[] sortTiers(@Nullable Postings[] postings, LengthRange range, float minNorm) {
-        long[] keys = new long[2 * postings.length];
         for (int term = 0; term < postings.length; term++) {
             Postings termPostings = postings[term];
             int maxFrequency = termPostings == null ? 2 : Math.max(2, termPostings.getMaxFrequency(range));

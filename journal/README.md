@@ -62,6 +62,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Keyword lane: exact BM25 from blocks with term vectors](keyword-lane.md)
 - [Keyword lane: rows in length order, without term vectors](length-order.md)
 - [Keyword lane: batches, bit planes, and a flat profile](keyword-batches-and-tiles.md)
+- [Keyword lane: bounds for groups of 8 rows](keyword-group-bounds.md)
 - [Queries of 8,192 distinct tokens](long-queries.md)
 - [One wide round for the keyword lane](one-wide-round.md)
 - [A random seed for the keyword dictionaries' hash](term-hash-seed.md)

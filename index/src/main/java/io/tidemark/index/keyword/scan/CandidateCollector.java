@@ -1,9 +1,9 @@
 package io.tidemark.index.keyword.scan;
 
-import io.tidemark.index.keyword.term.Buffers;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.postings.LengthRange;
+import io.tidemark.index.keyword.term.Buffers;
 import io.tidemark.index.memory.Prefetcher;
 import java.util.ArrayList;
 import java.util.List;

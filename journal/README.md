@@ -97,6 +97,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Chained placement](chained-placement.md)
 - [The placement waits for readers that start or fail together](placement-waits-for-readers.md)
 - [Replacing a late or lost merger](merger-failover.md)
+- [Joined batches and aligned dispatches](joined-batches.md)
 
 ## Load control and the JVM
 

@@ -40,6 +40,23 @@ got tests of the retry budget and the primaries, but no CPU model.
 - I first took the round trip from delivery reports that travel with results. A vector reader sends those once a batch, so the estimate could include that interval.
 - A change of the simulation's random stream exposed two faults: a cold reader's copy of a batch had no timeout, and the budget could refuse the failover from a merger without readers.
 
+## A target that follows late answers
+
+A second rule lowers an overload's target while answers take over 80 ms, down to half of the capacity. It detects mild overloads from counts over 3 s, and measures the capacity
+again sooner if the excess is small, the broker is cold, or the lower limit does not lower the latency.
+
+| `benchmarks/failure overload`, 300,000 documents, 6 reserved Xeon cores, one run each | Offered/s | Answered/s | p99 of answers; refusals; writes (ms) | A typical second's p99 of answers |
+|---|--:|--:|---|--:|
+| Fixed target | 6,000 | 2,721 | 193; 69; 156 | 130 |
+| Adaptive, first version | 7,200 | 3,336 | 345; 131; 241 | 105 |
+| Adaptive, with the mild state beneath the severe one | 9,900 | 2,346 | 440; 179; 561 | 120 |
+
+**All three fail**, and their rates differ, so they do not rank the rules. Each has over 300 ms in its first second. The fixed target is late again when it measures the capacity after 30 s.
+The first adaptive version was late for 12 s, probably because the noisy peak rate kept it out of the overload state. The last was late in seconds 18 to 22, 40 and 41; the cause is unknown.
+
+A simulated reader with batch costs and 80 ms of fixed latency showed a fault of the fixed target: it takes that latency for saturation, and answers 200 to 370 of 3,600 reads a second.
+The adaptive rule answers 730 to 900 of 3,300, and has a p99 of about 100 ms in a lasting mild overload.
+
 ## Open
 
 - An overload of under 15% keeps the higher target, so its answers take over 150 ms. So does a loss of capacity at a constant load, until the remembered capacity has decayed.

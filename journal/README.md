@@ -152,3 +152,5 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Tests that had become easier](restored-tests.md)
 - [What is less strict than in 0.4.0](second-reading-of-changed-tests.md)
 - [How many test suites run at once](test-suites.md)
+
+[Unmerged changes](unmerged-changes.md) lists commits that are built but not applied.

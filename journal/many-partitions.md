@@ -79,3 +79,8 @@ Shares are from profiles of a cluster on a busy machine.
 | Less work for each cut and partition | Following and applying the whole log was 2 to 3% of a reader |
 | A flush that also merges the small segment | It would nearly halve the files. Creating them is a large part of the indexer's 0.4 cores, and installing manifests is 6 to 9% of a reader. But a flush would then depend on a segment that can be damaged |
 | One keyword dictionary and attribute index across a reader's partitions | It would remove the lookups and bitmaps, half of the keyword time, but a call can name any subset of the partitions |
+
+## Selecting merges
+
+With 200 partitions, selecting merges in every step of the coordinator took 7.9% of the indexer's samples, and looking for erasure merges without an erasure 1.7%.
+A partition without a due merge is now checked when its manifest changes or a task ends, and otherwise once a second. The gain was not timed.

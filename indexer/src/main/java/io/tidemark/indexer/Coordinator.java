@@ -406,9 +406,11 @@ final class Coordinator {
         assignedPartitions.stream()
                 .mapToObj(view::getManifest)
                 .filter(manifest -> manifest.getSegmentsCount() > 0)
+                .filter(manifest ->
+                        states.get(manifest.getPartition()).isMergeCheckDue(manifest.getVersion(), nowNanos))
                 .sorted(Comparator.comparingInt(manifest -> -manifest.getSegmentsCount()))
                 .forEachOrdered(manifest -> states.get(manifest.getPartition())
-                        .selectMerge(manifest.getSegmentsList(), retention, isMergedLazily(manifest.getPartition()))
+                        .selectMerge(manifest, retention, isMergedLazily(manifest.getPartition()), nowNanos)
                         .flatMap(merge -> diskBudget.selectFittingMerge(manifest.getPartition(), merge, retention))
                         .filter(merge -> !isDropRewrite(merge, retention)
                                 || rewriteAdmission.isAdmitted(manifest.getPartition()))

@@ -24,9 +24,16 @@ public final class PartitionTasks {
     private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(8);
 
+    /** A drop, the GC horizon or the end of a backlog can make a merge due without a change of the manifest. */
+    static final long MERGE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long NO_VERSION = -1;
+
     private final List<Task> tasks = new ArrayList<>();
     private final Map<Task.Kind, Backoff> backoffs = new EnumMap<>(Task.Kind.class);
     private List<SegmentDamage> damage = List.of();
+    private long checkedManifestVersion = NO_VERSION;
+    private long mergeCheckNanos;
 
     private record Backoff(long failureNanos, long delayNanos) {}
 
@@ -36,6 +43,7 @@ public final class PartitionTasks {
 
     public void removeTask(Task task) {
         tasks.remove(task);
+        checkedManifestVersion = NO_VERSION;
     }
 
     public boolean isFlushing() {
@@ -67,6 +75,20 @@ public final class PartitionTasks {
     public boolean canStart(Task.Kind kind, long nowNanos) {
         Backoff backoff = backoffs.get(kind);
         return backoff == null || nowNanos - backoff.failureNanos() >= backoff.delayNanos();
+    }
+
+    /** Returns false if a recent {@link #selectMerge} found nothing in this manifest, and no task has ended since. */
+    public boolean isMergeCheckDue(long manifestVersion, long nowNanos) {
+        return manifestVersion != checkedManifestVersion || nowNanos - mergeCheckNanos >= MERGE_CHECK_INTERVAL_NANOS;
+    }
+
+    /** As the other overload, and records the check for {@link #isMergeCheckDue}. */
+    public Optional<MergePolicy.Merge> selectMerge(
+            PartitionManifest manifest, Retention retention, boolean isLazy, long nowNanos) {
+        Optional<MergePolicy.Merge> merge = selectMerge(manifest.getSegmentsList(), retention, isLazy);
+        checkedManifestVersion = merge.isEmpty() ? manifest.getVersion() : NO_VERSION;
+        mergeCheckNanos = nowNanos;
+        return merge;
     }
 
     /** Segments that are newer than a running merge or a damaged segment can be merged, so they do not pile up. */

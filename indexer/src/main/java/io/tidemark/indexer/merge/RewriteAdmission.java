@@ -104,7 +104,9 @@ public final class RewriteAdmission {
         }
         ErasurePlan.Target target =
                 view.getErasurePlan().getTargetsOrDefault(partition, ErasurePlan.Target.getDefaultInstance());
-        Optional<MergePolicy.Merge> erasure = MergePolicy.selectErasureMerge(manifest, target);
+        Optional<MergePolicy.Merge> erasure = view.getErasurePlan().containsTargets(partition)
+                ? MergePolicy.selectErasureMerge(manifest, target)
+                : Optional.empty();
         Optional<MergePolicy.Merge> merge = erasure.isPresent() || view.isIndexingPaused()
                 ? erasure
                 : MergePolicy.selectRewrite(manifest.getSegmentsList(), retention);

@@ -8,7 +8,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The sequencer](sequencer.md)
 - [The write log: batching, retries and delivery](write-log.md)
 - [Raft: Ratis with our own transport and appender](raft.md)
-- [Log fan-out to hundreds of subscribers](log-fan-out.md), [log catch-up](log-catch-up.md)
+- [Log fan-out to hundreds of subscribers](log-fan-out.md)
+- [Catch-up of hundreds of log subscribers](log-catch-up.md)
 - [Sending cuts to 400 readers](cut-distribution.md)
 - [Gaps during failover](failover-gaps.md)
 - [Elections on slow disks](elections-on-slow-disks.md)

@@ -59,7 +59,7 @@ The adaptive rule answers 730 to 900 of 3,300, and has a p99 of about 100 ms in 
 
 ## Open
 
-- An overload of under 15% keeps the higher target, so its answers take over 150 ms. So does a loss of capacity at a constant load, until the remembered capacity has decayed.
+- A mild overload has late answers until it is detected, which took up to 20 s in simulation.
 - Mergers keep their own timeouts for suspicion (`HeartbeatJitter`), and a root that is itself paused for 300 ms takes its peers for silent.
 - A result that is too large is still discarded and requested again with a permit.
 - The warm-up changes no document, so the readers' write path is cold when a cluster becomes ready.

@@ -1,41 +1,42 @@
 package io.tidemark.broker.admission;
 
+import io.tidemark.broker.admission.LoadMeter.Load;
+
 /**
  * The number of reads that may run at once. By Little's law, the completion rate times a target latency is the number with which
- * a saturated cluster has that latency; below saturation fewer run. See {@code journal/load-rule.md}. Not thread-safe.
- *
- * <ul>
- *   <li>Normal to overloaded: the normal limit saturates the cluster, and the arrival rate exceeds the capacity.
- *   <li>Overloaded to normal: the arrival rate no longer exceeds the capacity, or that measurement has expired.
- * </ul>
- *
- * <p>The capacity never falls while the lower limit of an overload applies, so that limit cannot sustain itself.
+ * a saturated cluster has that mean latency; below saturation fewer run. In an overload the target is lower, and falls further while
+ * answers are late, until that costs too much of the capacity. See {@code journal/load-rule.md}. Not thread-safe.
  */
 final class ReadLimit {
-    private static final double NORMAL_LATENCY_SECONDS = 0.150;
-    private static final double OVERLOAD_LATENCY_SECONDS = 0.050;
-    private static final double SATURATED_LATENCY_SECONDS = 0.8 * NORMAL_LATENCY_SECONDS;
-    private static final double COMPLETION_TIME_CONSTANT_SECONDS = 0.25;
-    private static final double ARRIVAL_TIME_CONSTANT_SECONDS = 0.1;
-    private static final double CAPACITY_LIFETIME_SECONDS = 30;
+    private static final double NORMAL_TARGET_SECONDS = 0.150;
+    private static final double MIN_TARGET_SECONDS = 0.020;
+    private static final double MILD_TARGET_SECONDS = 0.080;
+    private static final double SEVERE_TARGET_SECONDS = 0.050;
 
-    /** Exceeds the noise of the arrival rate. */
-    private static final double OVERLOAD_FACTOR = 1.15;
+    // The range of the share of the capacity below which late answers no longer lower the target.
+    private static final double MIN_CAPACITY_SHARE = 0.5;
+    private static final double MAX_CAPACITY_SHARE = 0.8;
 
-    private static final int LATENCY_SAMPLE_COUNT = 16;
+    /** Leaves 70 ms for the queue, the HTTP server and the client's network. */
+    private static final double LATE_ANSWER_SECONDS = 0.080;
+
+    private static final long ADJUSTMENT_INTERVAL_NANOS = 100_000_000;
+    private static final double DECREASE_FACTOR = 0.9;
+    private static final double INCREASE_FACTOR = 1.01;
+
+    /** Below this fraction of the lowest rate, the target rises even if answers are late. */
+    private static final double MIN_RATE_TOLERANCE = 0.8;
 
     private final int minSize;
     private final int minUnsaturatedSize;
-    private long updateNanos;
-    private double arrivalRate;
-    private double completionRate;
-
-    /** The highest recent {@link #completionRate}. */
-    private double capacity;
-
-    private double meanLatencySeconds;
-    private double remainingOverloadSeconds;
+    private final LoadMeter meter;
     private double networkSeconds;
+
+    /** Scales an overload's first target. */
+    private double targetFactor = 1;
+
+    private long adjustmentNanos;
+    private boolean hasLateAnswer;
 
     /**
      * @param minSize the limit without any completion; half of it applies in an overload
@@ -44,63 +45,79 @@ final class ReadLimit {
     ReadLimit(int minSize, int minUnsaturatedSize, long nowNanos) {
         this.minUnsaturatedSize = minUnsaturatedSize;
         this.minSize = minSize;
-        updateNanos = nowNanos;
+        meter = new LoadMeter(nowNanos);
+        adjustmentNanos = nowNanos;
     }
 
     int getSize() {
-        if (remainingOverloadSeconds <= 0) {
-            int size = minSize + (int) (completionRate * NORMAL_LATENCY_SECONDS + arrivalRate * networkSeconds);
-            return meanLatencySeconds < SATURATED_LATENCY_SECONDS ? Math.max(minUnsaturatedSize, size) : size;
+        double completionRate = meter.getCompletionRate();
+        if (meter.getLoad() == Load.NORMAL) {
+            int size =
+                    minSize + (int) (completionRate * NORMAL_TARGET_SECONDS + meter.getArrivalRate() * networkSeconds);
+            return meter.isSaturated() ? size : Math.max(minUnsaturatedSize, size);
         }
-        // Without the capacity, a cluster that cannot answer within the lower target would get ever fewer reads.
+        // Without the lowest rate, a cluster that cannot answer within the target would get ever fewer reads.
         double count = Math.min(
-                completionRate * NORMAL_LATENCY_SECONDS,
-                Math.max(completionRate, capacity / 2) * OVERLOAD_LATENCY_SECONDS);
+                completionRate * NORMAL_TARGET_SECONDS,
+                Math.max(completionRate, computeMinRate()) * getFirstTargetSeconds() * targetFactor);
         return minSize / 2 + (int) (count + completionRate * networkSeconds);
     }
 
     /** Returns the number of reads that can complete in {@code durationNanos}. */
     double estimateCompletionCount(long durationNanos) {
-        return capacity * durationNanos / 1e9;
+        return meter.getPeakRate() * durationNanos / 1e9;
     }
 
     /** Returns the completion rate as a share of the arrival rate, from 0 to 1. */
     double getCompletedShare() {
-        return completionRate < arrivalRate ? completionRate / arrivalRate : 1;
-    }
-
-    /** @param networkNanos the time that a read spends in the network */
-    void recordArrival(long networkNanos, long nowNanos) {
-        decayRates(nowNanos);
-        arrivalRate += 1 / ARRIVAL_TIME_CONSTANT_SECONDS;
-        networkSeconds = networkNanos / 1e9;
-    }
-
-    void recordCompletion(long latencyNanos, long nowNanos) {
-        decayRates(nowNanos);
-        completionRate += 1 / COMPLETION_TIME_CONSTANT_SECONDS;
-        capacity = Math.max(capacity, completionRate);
-        meanLatencySeconds += (latencyNanos / 1e9 - networkSeconds - meanLatencySeconds) / LATENCY_SAMPLE_COUNT;
-        if (remainingOverloadSeconds <= 0
-                && meanLatencySeconds >= SATURATED_LATENCY_SECONDS
-                && arrivalRate > OVERLOAD_FACTOR * capacity) {
-            remainingOverloadSeconds = CAPACITY_LIFETIME_SECONDS;
-        }
+        return meter.getCompletionRate() < meter.getArrivalRate()
+                ? meter.getCompletionRate() / meter.getArrivalRate()
+                : 1;
     }
 
     /** Returns the duration of the current overload, or 0. */
     double getOverloadSeconds() {
-        return remainingOverloadSeconds > 0 ? CAPACITY_LIFETIME_SECONDS - remainingOverloadSeconds : 0;
+        return meter.getOverloadSeconds();
     }
 
-    private void decayRates(long nowNanos) {
-        double elapsedSeconds = (nowNanos - updateNanos) / 1e9;
-        updateNanos = nowNanos;
-        arrivalRate *= Math.exp(-elapsedSeconds / ARRIVAL_TIME_CONSTANT_SECONDS);
-        completionRate *= Math.exp(-elapsedSeconds / COMPLETION_TIME_CONSTANT_SECONDS);
-        remainingOverloadSeconds = arrivalRate > capacity ? remainingOverloadSeconds - elapsedSeconds : 0;
-        if (remainingOverloadSeconds <= 0) {
-            capacity /= 1 + elapsedSeconds / CAPACITY_LIFETIME_SECONDS;
+    /** @param networkNanos the time that a read spends in the network */
+    void recordArrival(long networkNanos, long nowNanos) {
+        meter.recordArrival(nowNanos);
+        networkSeconds = networkNanos / 1e9;
+    }
+
+    void recordCompletion(long latencyNanos, long nowNanos) {
+        double latencySeconds = latencyNanos / 1e9 - networkSeconds;
+        meter.recordCompletion(latencySeconds, nowNanos);
+        hasLateAnswer |= latencySeconds > LATE_ANSWER_SECONDS;
+        if (nowNanos - adjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
+            targetFactor = meter.getLoad() == Load.NORMAL ? 1 : computeNextFactor();
+            adjustmentNanos = nowNanos;
+            hasLateAnswer = false;
         }
+    }
+
+    private double computeNextFactor() {
+        double firstTargetSeconds = getFirstTargetSeconds();
+        double rateRatio = meter.getCompletionRate() / computeMinRate();
+        if (rateRatio < MIN_RATE_TOLERANCE) {
+            return Math.min(NORMAL_TARGET_SECONDS / firstTargetSeconds, targetFactor / DECREASE_FACTOR);
+        }
+        if ((hasLateAnswer || targetFactor > 1) && rateRatio > 1) {
+            return Math.max(MIN_TARGET_SECONDS / firstTargetSeconds, targetFactor * DECREASE_FACTOR);
+        }
+        // Brokers with equal targets get equal shares, so the target does not grow beyond the first one.
+        return hasLateAnswer || targetFactor > 1 ? targetFactor : Math.min(1, targetFactor * INCREASE_FACTOR);
+    }
+
+    /** The larger the excess is, the more of the capacity is given up for timely answers. */
+    private double computeMinRate() {
+        double capacity = meter.getCapacity();
+        double ratio = capacity / Math.max(1, meter.getArrivalRate());
+        return capacity * Math.clamp(ratio * ratio, MIN_CAPACITY_SHARE, MAX_CAPACITY_SHARE);
+    }
+
+    private double getFirstTargetSeconds() {
+        return meter.getLoad() == Load.MILD_OVERLOAD ? MILD_TARGET_SECONDS : SEVERE_TARGET_SECONDS;
     }
 }

@@ -31,6 +31,9 @@ final class ReadQueueSimulation {
         /** If positive, the server runs all waiting reads as one batch, which takes this much additional time. */
         long batchOverheadNanos;
 
+        /** The standard deviation of the logarithm of a batch's duration. */
+        double batchDeviation;
+
         private final List<SimulatedRead> nextBatch = new ArrayList<>();
 
         /** The time that each read waits for the slowest of its other readers, which the network's round trip does not include. */
@@ -142,8 +145,10 @@ final class ReadQueueSimulation {
         }
 
         private void runBatch() {
-            server.busyUntilNanos =
-                    nowNanos + server.batchOverheadNanos + 1_000 * MS * server.nextBatch.size() / server.readsPerSecond;
+            long durationNanos =
+                    server.batchOverheadNanos + 1_000 * MS * server.nextBatch.size() / server.readsPerSecond;
+            double factor = server.batchDeviation == 0 ? 1 : Math.exp(server.batchDeviation * random.nextGaussian());
+            server.busyUntilNanos = nowNanos + (long) (factor * (double) durationNanos);
             server.nextBatch.forEach(SimulatedRead::scheduleResponse);
             server.nextBatch.clear();
         }

@@ -154,3 +154,5 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [How many test suites run at once](test-suites.md)
 
 [Unmerged changes](unmerged-changes.md) lists commits that are built but not applied.
+
+[Scenario runs of 0.6.0](scenario-runs-of-0.6.0.md) lists the runs of the failure scenarios.

@@ -5,3 +5,31 @@
 1. What does each role cost with TLS, S3 and a real network, at 15,000 to 25,000 queries/s and at 50,000 changes/s? One machine carries neither rate.
    Forty readers on 20 partitions each get the calls of one of 400. With 200 partitions, the same machines have the whole write path.
 2. Do 400 readers hold 150 ms at those rates, and through faults?
+
+## Runs
+
+| Run | Core-hours | Result |
+|---|--:|---|
+| `full-reader --documents 50000 --reader-cores 3`, on a shared Xeon | | Both lanes passed 16,000 searches/s at 0.07 to 0.08 core-ms, so the readers got 3 cores. |
+| 14 local processes, every fault, 42 queries/s | | 264 answers were right. With its default 8 writers, `verify` ran out of a 700 MB heap, so it now has 2. |
+| 100 machines | 61 | **No replay.** I allowed 15 to 18 s to reach the machines, and the clients started too late. Bulk loads of 1M and 10M documents took 21 and 50 s. |
+| 196 machines, both shapes side by side | 151 | [docs/scaling.md](../docs/scaling.md) |
+
+The second question is open. Forty readers missed the latency gate from 8,000 queries/s, which predicts no pass on 400, so that cluster was not started.
+
+## Findings, none of them fixed
+
+- **Latency fails long before CPU.** The reader alone had a p99 of 15 to 23 ms at 16,000 searches/s, and I expected a cluster to add little. At 15,000 the brokers' mean stages were 11 ms
+  for the probe, 65 for the keyword round, 77 for the vector round and 27 for the fetch, with the readers at 47% to 57%. Stolen CPU time is one suspect; it was not isolated.
+- **The write p99 is 123 ms at only 1,000 changes/s,** which leaves little of the gate.
+- **Refusals come in bursts.** At 10,000 queries/s, one client's refusals all fell in 9 s, after 43 s without any. The cause is not known.
+- **One silent keyword reader of 20 caused refusals** of queries and writes at 7,000 queries/s.
+- **In one of four loads, 24 of 30 workers exited at their start** with `collection_not_found: The load has ended`. The other six generated their shares, and published all
+  10M documents. Workers that read files could not have done so. All 30 started at once on a new cluster, so a race with the creation of the load is the guess.
+- **Indexers logged `edits are not confirmed`** on 200 partitions, where the deltas also grew.
+
+## What 3 billion documents still need
+
+- The answer check runs on one machine, and needs about 54 core-hours. Its two passes must be divided between machines.
+- No partition of 15M documents has been bulk-loaded. Its temporary files take about 20 GB (calculated), and these machines had 24 GB free.
+- MinIO has run on 12 machines with this script. About 100 are needed.

@@ -26,7 +26,7 @@ The second question is open. Forty readers missed the latency gate from 8,000 qu
 - **One silent keyword reader of 20 caused refusals** of queries and writes at 7,000 queries/s.
 - **In one of four loads, 24 of 30 workers exited at their start** with `collection_not_found: The load has ended`. The other six generated their shares, and published all
   10M documents. Workers that read files could not have done so. All 30 started at once on a new cluster, so a race with the creation of the load is the guess.
-- **Indexers logged `edits are not confirmed`** on 200 partitions, where the deltas also grew.
+- **Indexers logged `edits are not confirmed`** for 7 s at the start of that same cluster, and never during the replay. The two may have one cause.
 
 ## What 3 billion documents still need
 

@@ -107,7 +107,7 @@ Our guess is feedback: a stall of 100 ms makes roots replace mergers and subscri
 ## 8 and 64 readers
 
 Shared VMs with one core for each reader, 250,000 documents a partition, TLS, default settings and an untuned seed (4127);
-[docs/scaling.md](../docs/scaling.md#whole-corpus-queries) has the shapes. Each cell is query p50 / p99 in ms, and "refused" means more than 1%.
+[scaling-of-0.3.0.md](scaling-of-0.3.0.md#whole-corpus-queries) has the shapes. Each cell is query p50 / p99 in ms, and "refused" means more than 1%.
 
 | Queries/s | 8 readers, `8de3b42` | 64 readers, `8de3b42` | 8 readers, `acabba7` | 64 readers, `acabba7` |
 |---:|---|---|---|---|

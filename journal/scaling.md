@@ -3,7 +3,7 @@
 ## Problem
 
 At 400 readers, anything that each reader sends to each broker, or the controller to each node, is multiplied by hundreds, and a
-whole-corpus query waits for the slowest of 100 or more calls three times. [docs/scaling.md](../docs/scaling.md) has the machines,
+whole-corpus query waits for the slowest of 100 or more calls three times. [scaling-of-0.3.0.md](scaling-of-0.3.0.md) has the machines,
 the method and the final figures. Trials here lasted 25 s and ran once unless a list is given, so they show directions.
 
 ## Messages

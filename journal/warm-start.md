@@ -70,7 +70,7 @@ were refused over 12 s, before any restart. I suspect deoptimized kernels, but d
 
 ## Rolling restart of 32 readers
 
-[docs/scaling.md](../docs/scaling.md#rolling-restart) has the method and totals. I expected the compiler to be the whole cause, and was wrong.
+[scaling-of-0.3.0.md](scaling-of-0.3.0.md#rolling-restart) has the method and totals. I expected the compiler to be the whole cause, and was wrong.
 
 1. **The first run failed 29,033 searches.** Three seconds after the first readers stopped, others were given new partitions. A stopped or
    cold reader reports few calls, which changes the weights; and the planner moves a loading replica at once, even from a reader that has

@@ -51,6 +51,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Verifying and repairing the object store](object-integrity.md)
 - [Build under a hidden name, then publish at one timestamp](publish-at-one-timestamp.md)
 - [A collection is its loaded segments, and then its log](bulk-load.md)
+- [Reindex by copying states, and switch on a condition](reindex.md)
 - [Cluster identity](cluster-identity.md)
 - [The loss of all controllers](controller-loss.md)
 - [Only a random id identifies a history or a disk](rollbacks-and-foreign-disks.md)

@@ -85,9 +85,3 @@ One profile of the command, before the merge was parallel:
 The nodes' compiler options for kernels changed nothing (66 against 67, one run each). The merge now writes its components at once, and assigns vectors to lists
 on all threads; that gain was not timed. By the profile, 5.4 µs a row stay serial. For 30M documents that **predicts** a speed-up from 4 to 28 cores of about 5 with
 8 partitions and 3 with 2, if the disk keeps up. Merging terms by range and overlapping the rows file would raise both.
-
-## Not built: reindex
-
-`Shuffle.RowWriter.addRow` takes a `commit_ts`, and `LoadInput.preparePublication` can follow a feed into the hidden collection. But a document that changes
-during the copy would then get a later `commit_ts` than its writer was told. The catch-up needs log records that carry an original timestamp,
-and rows that store it beside the one that decides their visibility.

@@ -57,8 +57,4 @@ lease drops the collection, and the ordinary erasure removes them. No read of th
 refuses 0. Readers install manifests asynchronously, so the attach must store its timestamp in the collection, and a replica must not
 report that collection as applied beyond it until it has installed the manifest. `replace` already waits for both lanes.
 
-**Reindex.** Pin with `hold_changes`, copy the snapshot, and follow the feed into the hidden collection. `PublishCollection` then needs one
-more condition: the predecessor has no record above the timestamp that the builder has copied through. `CollectionWriteRanges` has that
-fact, and must also cover the records of the command's own cut. Brokers hold the predecessor's writes meanwhile only so that the condition
-comes true soon; a stale broker can fail the switch but lose no write. Held and void writes resolve the name again, as they do now.
-An earlier `min_ts` is honoured already, because a fresh snapshot is at least P.
+**Reindex.** Its publication has [one more condition](reindex.md): the predecessor has no record that the builder has not copied.

@@ -8,6 +8,7 @@ public final class Limits {
     public static final int MAX_TEXT_FIELD_COUNT = 16;
     public static final int MAX_TEXT_FIELD_NAME_BYTES = 64;
     public static final int MAX_TEXT_FIELD_WEIGHT = 100;
+    public static final int MAX_PARTITION_COUNT = 4096;
     public static final int MAX_ID_BYTES = 512;
     public static final int MAX_ATTRIBUTE_COUNT = 256;
     public static final int MAX_ATTRIBUTE_NAME_BYTES = 1_024;

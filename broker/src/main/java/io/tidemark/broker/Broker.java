@@ -12,6 +12,7 @@ import io.tidemark.broker.api.admin.AdminRoutes;
 import io.tidemark.broker.api.admin.CollectionRoutes;
 import io.tidemark.broker.api.admin.PinRoutes;
 import io.tidemark.broker.api.admin.PublishRoutes;
+import io.tidemark.broker.api.admin.ReindexRoutes;
 import io.tidemark.broker.api.search.SearchRoutes;
 import io.tidemark.broker.api.write.WriteRoutes;
 import io.tidemark.broker.catalog.CollectionService;
@@ -36,6 +37,7 @@ import io.tidemark.broker.warmup.ReadPathWarmUp;
 import io.tidemark.broker.warmup.Readiness;
 import io.tidemark.broker.warmup.RequestClassPreloader;
 import io.tidemark.broker.warmup.WarmUp;
+import io.tidemark.broker.write.ReindexStep;
 import io.tidemark.broker.write.WriteService;
 import io.tidemark.exchange.GrpcLink;
 import io.tidemark.exchange.MergerRpcService;
@@ -135,8 +137,10 @@ public final class Broker implements AutoCloseable {
                 warmUp::isNeeded,
                 warmUp::startRequests,
                 readPathWarmUp::startRequests);
-        List<Endpoint> routes = new ArrayList<>(listCollectionRoutes(
-                view, collections, new WriteService(view, log, collections, readers, admission), searches, documents));
+        WriteService writes = new WriteService(view, log, collections, readers, admission);
+        List<Endpoint> routes = new ArrayList<>(listCollectionRoutes(view, collections, writes, searches, documents));
+        routes.addAll(new ReindexRoutes(new ReindexStep.Services(controller, collections, writes, documents, opener))
+                .listRoutes());
         routes.addAll(new AdminRoutes(controller, readers, readiness::checkReady).listRoutes());
         routes.addAll(new PublishRoutes(view, collections, opener).listRoutes());
         routes.addAll(new PinRoutes(new PinService(controller)).listRoutes());

@@ -30,6 +30,7 @@ public final class Main {
             CredentialsCommand.class,
             ImportCommand.class,
             BulkLoadCommand.class,
+            ReindexCommand.class,
             ExportCommand.class,
             BackupCommand.class,
             RecoverCommand.class,
@@ -40,6 +41,7 @@ public final class Main {
             DrainCommand.class,
             SetReplicasCommand.class,
             SetLogShardsCommand.class,
+            SetPartitionsCommand.class,
             ReplaceMemberCommand.class,
             ExcludeMemberCommand.class);
 

@@ -1,5 +1,6 @@
 package io.tidemark.clustertests;
 
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.client.Document;
 import io.tidemark.client.Patch;
@@ -10,6 +11,7 @@ import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -73,24 +75,37 @@ final class RandomWriter {
 
     Map<String, Entry> computeContent(long snapshotTs) {
         Map<String, Entry> content = new TreeMap<>();
-        for (WriteRequest request : requestsByTs.headMap(snapshotTs, true).values()) {
-            request.upserts()
-                    .forEach(upsert -> applyWrite(content, upsert.id(), upsert.withVersion(null), upsert.version()));
-            request.deletes()
-                    .forEach(id -> applyWrite(
-                            content, id, null, request.deleteVersions().get(id)));
-            for (Patch patch : request.patches()) {
-                Document document =
-                        content.getOrDefault(patch.id(), new Entry(null, null)).document();
-                if (document != null) {
-                    Map<String, Object> attributes = new HashMap<>(document.attributes());
-                    patch.attributes().forEach((name, value) -> attributes.compute(name, (_, _) -> value));
-                    applyWrite(content, patch.id(), new Document(patch.id(), document.text(), attributes), null);
-                }
-            }
-        }
+        requestsByTs.headMap(snapshotTs, true).values().forEach(request -> applyRequest(content, request));
         content.values().removeIf(new Entry(null, null)::equals);
         return content;
+    }
+
+    /** Returns the {@code commit_ts} of each live document after all writes. */
+    Map<String, Long> computeCommitTimestamps() {
+        Map<String, Entry> content = new TreeMap<>();
+        IdentityHashMap<Entry, Long> timestamps = new IdentityHashMap<>();
+        requestsByTs.forEach((commitTs, request) -> {
+            applyRequest(content, request);
+            content.values().forEach(entry -> timestamps.putIfAbsent(entry, commitTs));
+        });
+        return Maps.transformValues(Maps.filterValues(content, entry -> entry.document() != null), timestamps::get);
+    }
+
+    private static void applyRequest(Map<String, Entry> content, WriteRequest request) {
+        request.upserts()
+                .forEach(upsert -> applyWrite(content, upsert.id(), upsert.withVersion(null), upsert.version()));
+        request.deletes()
+                .forEach(id ->
+                        applyWrite(content, id, null, request.deleteVersions().get(id)));
+        for (Patch patch : request.patches()) {
+            Document document =
+                    content.getOrDefault(patch.id(), new Entry(null, null)).document();
+            if (document != null) {
+                Map<String, Object> attributes = new HashMap<>(document.attributes());
+                patch.attributes().forEach((name, value) -> attributes.compute(name, (_, _) -> value));
+                applyWrite(content, patch.id(), new Document(patch.id(), document.text(), attributes), null);
+            }
+        }
     }
 
     private static void applyWrite(

@@ -102,6 +102,8 @@ class SecureClusterTest {
             POST   | /v1/admin/drain                  | root
             POST   | /v1/admin/replicas               | root
             POST   | /v1/admin/log-shards             | root
+            POST   | /v1/admin/partitions             | root
+            POST   | /v1/admin/reindex                | root
             POST   | /v1/admin/replace-member         | root
             GET    | /                                | none unknown root monitor read-all read write owner outsider
             GET    | /openapi.json                    | none unknown root monitor read-all read write owner outsider

@@ -2,6 +2,7 @@ package io.tidemark.indexer;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
@@ -42,11 +43,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -79,7 +81,7 @@ final class Coordinator {
     private final TaskDiskBudget diskBudget;
     private final RewriteAdmission rewriteAdmission;
     /** The version of each manifest when its partition's cache was last checked. */
-    private final long[] checkedVersions;
+    private long[] checkedVersions;
 
     private final long maxBufferBytes;
     private final long backlogMicros;
@@ -93,8 +95,9 @@ final class Coordinator {
     private final EditCommitter committer;
     private final FlushSchedule schedule;
     private final IndexerErasureTracker erasureTracker;
-    private final List<PartitionTasks> states;
-    private final List<RepairSchedule> repairSchedules;
+    private final List<PartitionTasks> states = new CopyOnWriteArrayList<>();
+    private final List<RepairSchedule> repairSchedules = new CopyOnWriteArrayList<>();
+    private final Supplier<RepairSchedule> repairScheduleFactory;
     private final Multiset<Task.Kind> runningTaskKinds = EnumMultiset.create(Task.Kind.class);
     private final BitSet staleCachePartitions = new BitSet();
 
@@ -157,12 +160,18 @@ final class Coordinator {
         controller.addReportContributor(erasureTracker::fillReport);
         this.schedule =
                 new FlushSchedule(config.settings().flushInterval(), view.getPartitionCount(), System.nanoTime());
-        this.states = Stream.generate(PartitionTasks::new)
-                .limit(view.getPartitionCount())
-                .toList();
-        this.repairSchedules = Stream.generate(() -> new RepairSchedule(config.settings(), view))
-                .limit(view.getPartitionCount())
-                .toList();
+        this.repairScheduleFactory = () -> new RepairSchedule(config.settings(), view);
+        addNewPartitions();
+    }
+
+    private void addNewPartitions() {
+        int partitionCount = view.getPartitionCount();
+        checkedVersions = Longs.ensureCapacity(checkedVersions, partitionCount, 0);
+        schedule.setPartitionCount(partitionCount);
+        while (states.size() < partitionCount) {
+            states.add(new PartitionTasks());
+            repairSchedules.add(repairScheduleFactory.get());
+        }
     }
 
     void start() {
@@ -173,6 +182,7 @@ final class Coordinator {
         flushableBytes = diskBudget.computeFlushableBytes();
         markStaleCaches();
         BitSet assigned = Assignments.getPartitions(view, nodeName, Role.INDEXER);
+        addNewPartitions();
         checkForDuplicate();
         if (isDuplicate) {
             // A name has one attempt, so beginning one here would abort the other process's tasks.

@@ -22,11 +22,30 @@ public final class Partitioning {
     }
 
     public static boolean hasPartition(Collection collection, int partition, int clusterPartitionCount) {
-        return Math.floorMod(partition - collection.getFirstPartition(), clusterPartitionCount)
-                < collection.getPartitionCount();
+        return getOffset(collection, partition, clusterPartitionCount) < collection.getPartitionCount()
+                && partition < getModulus(collection, clusterPartitionCount);
     }
 
-    private static int getPartitionAt(Collection collection, int offset, int clusterPartitionCount) {
-        return (collection.getFirstPartition() + offset) % clusterPartitionCount;
+    /** Returns the index of one of the collection's partitions in {@link #listPartitions}. */
+    public static int getOffset(Collection collection, int partition, int clusterPartitionCount) {
+        return Math.floorMod(partition - collection.getFirstPartition(), getModulus(collection, clusterPartitionCount));
+    }
+
+    /** Returns {@code collection} with partitions that stay the same when {@code clusterPartitionCount} rises. */
+    public static Collection recordWrap(Collection collection, int clusterPartitionCount) {
+        boolean wraps = collection.getFirstPartition() + collection.getPartitionCount() > clusterPartitionCount;
+        return wraps
+                ? collection.toBuilder()
+                        .setWrapPartitionCount(getModulus(collection, clusterPartitionCount))
+                        .build()
+                : collection;
+    }
+
+    public static int getPartitionAt(Collection collection, int offset, int clusterPartitionCount) {
+        return (collection.getFirstPartition() + offset) % getModulus(collection, clusterPartitionCount);
+    }
+
+    private static int getModulus(Collection collection, int clusterPartitionCount) {
+        return collection.getWrapPartitionCount() == 0 ? clusterPartitionCount : collection.getWrapPartitionCount();
     }
 }

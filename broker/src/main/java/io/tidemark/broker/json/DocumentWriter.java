@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
+import io.tidemark.api.CopiedRows;
 import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
@@ -46,7 +47,7 @@ public final class DocumentWriter {
         if (document.hasVersion()) {
             json.writeNumberProperty("version", document.getVersion());
         }
-        json.writeName(COMMIT_TS).writeNumber(document.getCommitTs());
+        json.writeName(COMMIT_TS).writeNumber(CopiedRows.getClientCommitTs(document));
     }
 
     /** Writes an upsert, a patch or a delete as it was sent. */

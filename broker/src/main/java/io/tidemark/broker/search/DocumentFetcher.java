@@ -22,8 +22,9 @@ import java.util.function.ToLongBiFunction;
  * and the limit grows only with the memory that the request has reserved.
  *
  * @param searchedFieldMask readers send no other text field, whatever {@code fields} selects
+ * @param includesDeleted if true, a deleted id with a version counts as a live document
  */
-record DocumentFetcher(SnapshotRead read, FieldSelection fields, int searchedFieldMask) {
+record DocumentFetcher(SnapshotRead read, FieldSelection fields, int searchedFieldMask, boolean includesDeleted) {
     /** The objects of a stored document, without the contents of its fields. */
     static final long DOCUMENT_OVERHEAD_BYTES = 192;
 
@@ -43,6 +44,10 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields, int searchedFie
     private record Batch(List<StoredDocument> documents, int readIdCount) {}
 
     private record PendingBatch(PendingQuery query, List<ByteString> ids, int partitionCount) {}
+
+    DocumentFetcher(SnapshotRead read, FieldSelection fields, int searchedFieldMask) {
+        this(read, fields, searchedFieldMask, /* includesDeleted= */ false);
+    }
 
     /** Returns the live documents among the distinct {@code ids}, in that order. */
     List<StoredDocument> fetchDocuments(List<ByteString> ids, Reservation memory) {
@@ -129,6 +134,7 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields, int searchedFie
         int textFieldMask = fields.hasAllText() ? searchedFieldMask : findNamedFields();
         FetchRequest.Builder request = FetchRequest.newBuilder()
                 .setMaxBytes(maxBytes)
+                .setIncludesDeleted(includesDeleted)
                 .setOmitsText(!fields.hasAllText() && textFieldMask == 0)
                 .setTextFieldMask(textFieldMask)
                 .setOmitsVector(!fields.hasVector());

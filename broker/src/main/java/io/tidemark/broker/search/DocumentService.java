@@ -13,6 +13,7 @@ import io.tidemark.query.Deadline;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Reads that need only the keyword lane: documents by id, scans, and document counts. */
 public final class DocumentService {
@@ -55,6 +56,34 @@ public final class DocumentService {
             SnapshotRequest snapshot,
             Deadline deadline,
             Consumer<StoredDocument> visitor) {
+        return visitDocuments(
+                name, ids, snapshot, deadline, read -> read.createFetcher(FieldSelection.ATTRIBUTES), visitor);
+    }
+
+    /** Passes the live documents among {@code ids}, and the deleted ids that have a version, to {@code visitor}. */
+    public void visitStates(
+            String name,
+            List<ByteString> ids,
+            SnapshotRequest snapshot,
+            Deadline deadline,
+            Consumer<StoredDocument> visitor) {
+        var _ = visitDocuments(
+                name,
+                ids,
+                snapshot,
+                deadline,
+                read -> new DocumentFetcher(
+                        read, FieldSelection.ALL, TextFields.ALL_FIELDS, /* includesDeleted= */ true),
+                visitor);
+    }
+
+    private long visitDocuments(
+            String name,
+            List<ByteString> ids,
+            SnapshotRequest snapshot,
+            Deadline deadline,
+            Function<SnapshotRead, DocumentFetcher> fetcherFactory,
+            Consumer<StoredDocument> visitor) {
         return opener.retryAfterDrop(name, deadline, () -> {
             try (SnapshotRead read = opener.openRead(
                     name,
@@ -63,7 +92,7 @@ public final class DocumentService {
                     /* isExpensive= */ false,
                     deadline,
                     collection -> listPartitions(collection, ids))) {
-                read.createFetcher(FieldSelection.ATTRIBUTES).visitDocuments(ids, visitor);
+                fetcherFactory.apply(read).visitDocuments(ids, visitor);
                 return read.getSnapshotTs();
             }
         });

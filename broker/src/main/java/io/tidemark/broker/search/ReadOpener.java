@@ -46,7 +46,7 @@ public final class ReadOpener {
         outages = new OutageDiagnosis(tree.getReaders());
         context = new SnapshotRead.Context(
                 tree,
-                view.getPartitionCount(),
+                view,
                 counters,
                 stages,
                 new LargeResponsePermits(Runtime.getRuntime().maxMemory()));

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.Stage;
 import io.tidemark.api.TextFields;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Lane;
@@ -35,7 +36,7 @@ final class SnapshotRead implements AutoCloseable {
     /** What the reads of one broker share. */
     record Context(
             QueryTree tree,
-            int clusterPartitionCount,
+            ClusterView view,
             RoundCounters counters,
             Stage.Listener stages,
             LargeResponsePermits largeResponsePermits) {}
@@ -78,7 +79,7 @@ final class SnapshotRead implements AutoCloseable {
     }
 
     int getPartition(ByteString id) {
-        return Partitioning.getPartition(collection, id, context.clusterPartitionCount);
+        return Partitioning.getPartition(collection, id, context.view.getPartitionCount());
     }
 
     long getSnapshotTs() {
@@ -110,7 +111,7 @@ final class SnapshotRead implements AutoCloseable {
         int index = new SplittableRandom(deadline.arrivalNanos() / PROBE_INTERVAL_NANOS)
                 .nextInt(collection.getPartitionCount());
         BitSet probed = new BitSet();
-        probed.set((collection.getFirstPartition() + index) % context.clusterPartitionCount);
+        probed.set(Partitioning.getPartitionAt(collection, index, context.view.getPartitionCount()));
         return probed;
     }
 

@@ -55,6 +55,9 @@ public final class WriteService {
     long commitWrite(String name, WriteRequest request, PatchCheck check, Deadline deadline) {
         while (true) {
             Collection collection = bindCollection(name, request, deadline);
+            if (WriteHold.delayIfHeld(collection, view, request, deadline)) {
+                continue;
+            }
             if (check.snapshotTs() != 0 && check.snapshotTs() < collection.getPublishedTs()) {
                 // The patches were checked against the documents of the predecessor.
                 throw new PatchConflictException();
@@ -69,6 +72,12 @@ public final class WriteService {
                 }
             }
         }
+    }
+
+    /** Writes to exactly {@code copy}. Fails with {@code collection_not_found} if it has been fenced or published since. */
+    void commitToCopy(Collection copy, WriteRequest request, Deadline deadline) {
+        bindIfWritable(request, copy);
+        var _ = commitRecord(createRecord(copy, request, PatchCheck.NO_PATCHES), 0, deadline);
     }
 
     /** @param epochId that of the page's {@code throughTs}, or 0 if that is in the future or precedes all recorded epochs */

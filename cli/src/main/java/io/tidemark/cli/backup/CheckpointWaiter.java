@@ -1,6 +1,7 @@
 package io.tidemark.cli.backup;
 
 import com.google.common.base.Stopwatch;
+import io.tidemark.api.CollectionNames;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.PartitionManifest;
@@ -99,6 +100,7 @@ public final class CheckpointWaiter implements BackupCopier.CheckpointSource {
         return checkpoint.getCollectionsList().stream()
                 .filter(collection -> collection.getPublishedTs() > checkpoint.getSnapshotTs())
                 .map(Collection::getName)
+                .filter(name -> !CollectionNames.isHidden(name))
                 .findFirst()
                 .map(name -> "'" + name + "' was published after the oldest flush");
     }

@@ -68,7 +68,7 @@ public final class BulkLoader implements Closeable {
 
     /** Works on the load until any worker has published it. The result lacks the counts if this worker missed the last phase. */
     public LoadStatus runLoad(LoadRequest request, LoadInput input) throws IOException, InterruptedException {
-        try (LoadWorker worker = new LoadWorker(this, request, input, client.startLoad(request))) {
+        try (LoadWorker worker = new LoadWorker(this, request, input, client.startLoad(request, input))) {
             return worker.runTasks();
         }
     }

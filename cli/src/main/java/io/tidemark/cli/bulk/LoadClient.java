@@ -13,11 +13,12 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The requests of {@code POST /v1/admin/loads}. */
 record LoadClient(TidemarkClient client) {
-    LoadStatus startLoad(LoadRequest request) throws IOException {
+    LoadStatus startLoad(LoadRequest request, LoadInput input) throws IOException {
         ObjectNode start = Json.MAPPER.valueToTree(request.settings());
         start.put("collection", request.collection())
                 .put("origin", request.origin())
-                .put("replace", request.replaces())
+                .put("replace", request.replaces() || input.isReindex())
+                .put("reindex", input.isReindex())
                 .put("input_count", request.workerCount())
                 // With an id, a retried request finds the collection of the first.
                 .put(

@@ -23,6 +23,11 @@ public interface LoadInput {
         return false;
     }
 
+    /** Returns true if the rows are those of the collection with the load's name. {@link #preparePublication} must then publish. */
+    default boolean isReindex() {
+        return false;
+    }
+
     /** Runs once the readers serve the hidden collection. An exception ends the load without a publication. */
     default void preparePublication(LoadStatus status) throws IOException, InterruptedException {}
 }

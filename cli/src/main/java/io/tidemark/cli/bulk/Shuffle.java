@@ -102,7 +102,7 @@ public final class Shuffle {
             }
             int partition = Partitioning.getPartition(collection, operation.getId(), clusterPartitionCount);
             buffer.addRow(
-                    Math.floorMod(partition - collection.getFirstPartition(), clusterPartitionCount),
+                    Partitioning.getOffset(collection, partition, clusterPartitionCount),
                     sequence,
                     commitTs,
                     operation);

@@ -1,5 +1,6 @@
 package io.tidemark.cli.cluster;
 
+import io.tidemark.api.Limits;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.node.Settings;
 import io.tidemark.platform.ChildProcesses;
@@ -58,7 +59,7 @@ public final class LocalCluster implements AutoCloseable {
             checkRange("--replicas", replicaCount, 1, 16);
             checkRange("--log-nodes", logNodeCount, CONTROLLER_COUNT, 16);
             checkRange("--port", port, 0, 65_536 - replicaCount);
-            checkRange("--partitions", partitionCount, 1, 4096);
+            checkRange("--partitions", partitionCount, 1, Limits.MAX_PARTITION_COUNT);
             Settings _ = Settings.parseOverrides(settings);
         }
 

@@ -21,9 +21,18 @@ public final class RenewedPin implements AutoCloseable {
 
     /** A null {@code snapshotTs} pins a snapshot that has every acknowledged write. */
     public RenewedPin(TidemarkClient client, @Nullable Long snapshotTs, Duration ttl, Consumer<String> warnings) {
+        this(snapshotTs == null ? client.createPin(ttl) : client.createPin(ttl, snapshotTs), client, ttl, warnings);
+    }
+
+    /** Pins a snapshot that has every acknowledged write, and the changes after it. */
+    public static RenewedPin createHoldingChanges(TidemarkClient client, Duration ttl, Consumer<String> warnings) {
+        return new RenewedPin(client.createPinHoldingChanges(ttl), client, ttl, warnings);
+    }
+
+    private RenewedPin(Pin pin, TidemarkClient client, Duration ttl, Consumer<String> warnings) {
         this.client = client;
         this.warnings = warnings;
-        pin = snapshotTs == null ? client.createPin(ttl) : client.createPin(ttl, snapshotTs);
+        this.pin = pin;
         long intervalMs = ttl.toMillis() / RENEWALS_PER_TTL;
         var _ = timer.scheduleWithFixedDelay(
                 () -> runOrWarn("renew", () -> client.renewPin(pin.pinId(), ttl)),

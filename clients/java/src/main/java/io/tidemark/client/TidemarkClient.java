@@ -27,6 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class TidemarkClient implements AutoCloseable {
     private static final int DEFAULT_READ_TIMEOUT_MS = 1000;
+    private static final int REINDEX_STEP_TIMEOUT_MS = 30_000;
     private static final int DEFAULT_SCAN_TIMEOUT_MS = 10_000;
     private static final int OTHER_TIMEOUT_MS = 30_000;
 
@@ -291,6 +292,18 @@ public final class TidemarkClient implements AutoCloseable {
         return executeRepeatable("POST", "/v1/admin/loads", request, JsonNode.class);
     }
 
+    /** Sends one step of {@code tidemark reindex}. Its format is not part of the API. */
+    public JsonNode advanceReindex(String copy, long afterTs) {
+        return transport.executeCall(
+                new Call(
+                        "POST",
+                        "/v1/admin/reindex",
+                        Map.of("copy", copy, "after_ts", afterTs),
+                        REINDEX_STEP_TIMEOUT_MS,
+                        true),
+                JsonNode.class);
+    }
+
     /** Pauses or resumes flushes and merges. */
     public void setIndexingPaused(boolean paused) {
         executeRepeatable("POST", "/v1/admin/indexing", Map.of("paused", paused), JsonNode.class);
@@ -308,6 +321,11 @@ public final class TidemarkClient implements AutoCloseable {
 
     public void setLogShardCount(int shardCount) {
         executeRepeatable("POST", "/v1/admin/log-shards", Map.of("count", shardCount), JsonNode.class);
+    }
+
+    /** Raises the cluster's partition count. Existing collections keep their partitions. */
+    public void setPartitionCount(int partitionCount) {
+        executeRepeatable("POST", "/v1/admin/partitions", Map.of("count", partitionCount), JsonNode.class);
     }
 
     /**

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.proto.LoadPhase;
 import io.tidemark.api.proto.LoadStatus;
 import io.tidemark.api.proto.UpdateLoad;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
@@ -155,6 +156,8 @@ class OpenApiTest {
         callOperation("list_losses", "", "");
         callOperation("set_replicas", "", "{'keyword': 1, 'vector': 1}");
         callOperation("set_log_shards", "", "{'count': " + status.get("log_shard_count") + "}");
+        callOperation("set_partitions", "", "{'count': 3}");
+        reindexEmptyCollection();
         assertThat(api.callOperation("replace_member", "", "{}").statusCode()).isEqualTo(400);
         replaceLogNode();
         List.of("healthz", "readyz", "metrics", "openapi").forEach(operationId -> callOperation(operationId, "", ""));
@@ -214,6 +217,38 @@ class OpenApiTest {
             }
         }
         assertThat(operationIds).allMatch(operationId -> successes.count(operationId) > 100, successes.toString());
+    }
+
+    private void reindexEmptyCollection() {
+        callOperation("create_collection", "empty", "{}");
+        LoadStatus load = updateLoad("{'start': {'collection': 'empty', 'replace': true, 'reindex': true}}");
+        while (load.getPhase() != LoadPhase.LOAD_PUBLISHING) {
+            UpdateLoad.Builder update = UpdateLoad.newBuilder()
+                    .setCollectionId(load.getCollection().getId())
+                    .setWorkerId(1)
+                    .setMaxBuildCount(3);
+            for (int index : load.getOwnedIndexesList()) {
+                update.addReportsBuilder()
+                        .setPhase(load.getPhase())
+                        .setIndex(index)
+                        .setIsFinished(true);
+            }
+            load = updateLoad("{'update': '"
+                    + Base64.getEncoder().encodeToString(update.build().toByteArray()) + "'}");
+        }
+        callOperation(
+                "advance_reindex",
+                "",
+                "{'copy': '%s', 'after_ts': %d}"
+                        .formatted(
+                                load.getCollection().getName(),
+                                load.getCollection().getCreatedTs()));
+    }
+
+    private LoadStatus updateLoad(String body) {
+        String status = callOperation("update_load", "", body).get("status").asString();
+        return Assertions.assertDoesNotThrow(
+                () -> LoadStatus.parseFrom(Base64.getDecoder().decode(status)));
     }
 
     private void replaceLogNode() {

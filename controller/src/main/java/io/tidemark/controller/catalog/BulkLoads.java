@@ -45,14 +45,14 @@ public final class BulkLoads {
     private final Catalog catalog;
     private final Manifests manifests;
     private final ObjectLedger ledger;
-    private final int clusterPartitionCount;
+
     private final Map<Long, BulkLoad.Builder> loadsByCollection = new TreeMap<>();
 
     public BulkLoads(StateSnapshot snapshot, Catalog catalog, Manifests manifests, ObjectLedger ledger) {
         this.catalog = catalog;
         this.manifests = manifests;
         this.ledger = ledger;
-        clusterPartitionCount = snapshot.getView().getGenesis().getPartitionCount();
+
         snapshot.getBulkLoadsList().forEach(load -> loadsByCollection.put(load.getCollectionId(), load.toBuilder()));
     }
 
@@ -171,7 +171,7 @@ public final class BulkLoads {
     }
 
     private void attachSegments(BulkLoad.Builder load, Collection collection, long ts, ViewUpdate.Builder changes) {
-        int[] partitions = Partitioning.listPartitions(collection, clusterPartitionCount);
+        int[] partitions = Partitioning.listPartitions(collection, manifests.getPartitionCount());
         for (Task.Builder task : listTasks(load, LoadPhase.LOAD_BUILDING)) {
             LoadTaskReport report = task.getReport();
             manifests.attachSegment(

@@ -2,6 +2,7 @@ package io.tidemark.controller.catalog;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.api.proto.DropCollection;
@@ -11,6 +12,7 @@ import io.tidemark.controller.proto.CollectionDrop;
 import io.tidemark.controller.proto.CollectionPublication;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.proto.ViewUpdate;
+import io.tidemark.controller.sequencer.StoredFormat;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -43,9 +45,9 @@ public final class Catalog {
     /** A write can be sequenced after the drop until its commit deadline, which this exceeds by a wide margin. */
     private static final long DROP_RETENTION_MICROS = TimeUnit.MINUTES.toMicros(5);
 
-    private final int clusterPartitionCount;
     private final NavigableMap<Long, Collection> collectionsById = new TreeMap<>();
     private final Map<String, Collection> collectionsByName = new HashMap<>();
+    private final Map<Integer, Long> endCollectionIdByPartitionCount;
     private final Deque<CollectionDrop> drops;
     private final Deque<CollectionPublication> publications;
     private final CollectionLeases leases;
@@ -53,6 +55,7 @@ public final class Catalog {
     /** The drops that a snapshot or a position in the change feed can still precede, oldest first. */
     private final SequencedMap<String, Long> dropTsByName = new LinkedHashMap<>();
 
+    private int clusterPartitionCount;
     private long nextCollectionId;
     private int nextFirstPartition;
     private long dropsExpiredTs;
@@ -63,8 +66,10 @@ public final class Catalog {
     public Catalog(StateSnapshot snapshot, ObjLongConsumer<Collection> dropListener) {
         this.dropListener = dropListener;
         ViewUpdate view = snapshot.getView();
-        clusterPartitionCount = view.getGenesis().getPartitionCount();
-        view.getCollectionsList().forEach(this::addCollection);
+        clusterPartitionCount = StoredFormat.getPartitionCount(view);
+        view.getCollectionsList()
+                .forEach(stored -> addCollection(Partitioning.recordWrap(stored, clusterPartitionCount)));
+        endCollectionIdByPartitionCount = new TreeMap<>(snapshot.getEndCollectionIdByPartitionCountMap());
         drops = new ArrayDeque<>(view.getDropsList());
         publications = new ArrayDeque<>(view.getPublicationsList());
         leases = new CollectionLeases(snapshot);
@@ -87,7 +92,11 @@ public final class Catalog {
         }
         Collection existing = collectionsByName.get(command.getName());
         if (existing != null) {
-            if (existing.getPartitionCount() != partitionCount
+            boolean repeatsDefault = command.getPartitionCount() == 0
+                    && (existing.getIsReindexed()
+                            || existing.getId()
+                                    < endCollectionIdByPartitionCount.getOrDefault(existing.getPartitionCount(), 0L));
+            if ((existing.getPartitionCount() != partitionCount && !repeatsDefault)
                     || (!command.getIsAnalyzerOmitted() && existing.getAnalyzerValue() != command.getAnalyzerValue())
                     || (command.hasVersionUnit() && existing.getVersionUnit() != command.getVersionUnit())
                     || !existing.getTextFieldsList().equals(command.getTextFieldsList())
@@ -106,6 +115,7 @@ public final class Catalog {
                 .setPartitionCount(partitionCount)
                 .setCreatedTs(ts)
                 .setOrigin(command.getOrigin())
+                .setIsReindexed(command.getIsReindexed())
                 .setIsLoading(command.getLoadInputCount() > 0)
                 .setPredecessorDroppedTs(dropTsByName.getOrDefault(command.getName(), 0L))
                 .setAnalyzerValue(command.getAnalyzerValue())
@@ -113,7 +123,7 @@ public final class Catalog {
                 .setVersionUnitValue(command.getVersionUnitValue())
                 .setVectorDimensionCount(command.getVectorDimensionCount());
         forgottenDropTs.ifPresent(builder::setForgottenDropTs);
-        Collection collection = builder.build();
+        Collection collection = Partitioning.recordWrap(builder.build(), clusterPartitionCount);
         nextFirstPartition = (nextFirstPartition + partitionCount) % clusterPartitionCount;
         if (command.getTtlMs() > 0) {
             leases.setLease(collection.getId(), ts + TimeUnit.MILLISECONDS.toMicros(command.getTtlMs()));
@@ -121,6 +131,12 @@ public final class Catalog {
         addCollection(collection);
         changes.addCollections(collection);
         return collection;
+    }
+
+    public void raisePartitionCount(int partitionCount) {
+        endCollectionIdByPartitionCount.put(clusterPartitionCount, nextCollectionId);
+        nextFirstPartition = clusterPartitionCount;
+        clusterPartitionCount = partitionCount;
     }
 
     public @Nullable Collection findCollection(String name) {
@@ -174,7 +190,18 @@ public final class Catalog {
         var _ = recordPublication(loading.toBuilder().clearIsLoading().setLoadedTs(ts), ts, changes);
     }
 
-    private Collection recordPublication(Collection.Builder source, long ts, ViewUpdate.Builder changes) {
+    Iterable<Collection> listCollections() {
+        return collectionsById.values();
+    }
+
+    /** A view that reconnects can miss this change. */
+    void holdWrites(Collection collection, long endTs, ViewUpdate.Builder changes) {
+        Collection held = collection.toBuilder().setWriteHoldEndTs(endTs).build();
+        addCollection(held);
+        changes.addCollections(held);
+    }
+
+    Collection recordPublication(Collection.Builder source, long ts, ViewUpdate.Builder changes) {
         Collection published = source.setPublishedTs(ts).build();
         addCollection(published);
         CollectionPublication publication = CollectionPublication.newBuilder()
@@ -297,6 +324,7 @@ public final class Catalog {
         snapshot.setNextFirstPartition(nextFirstPartition).putAllDropTsByName(dropTsByName);
         forgottenDropTs.ifPresent(snapshot::setForgottenDropTs);
         leases.writeSnapshot(snapshot);
+        snapshot.putAllEndCollectionIdByPartitionCount(endCollectionIdByPartitionCount);
     }
 
     private static String formatSettings(Collection collection) {

@@ -38,6 +38,23 @@ public final class Manifests {
         mergeCount = snapshot.getMergeCount();
     }
 
+    public int getPartitionCount() {
+        return manifests.size();
+    }
+
+    /** The new partitions have no record through {@code ts}, so their consumers need no earlier part of the log. */
+    public void raisePartitionCount(int partitionCount, long ts, ViewUpdate.Builder changes) {
+        version++;
+        while (manifests.size() < partitionCount) {
+            manifests.add(PartitionManifest.newBuilder()
+                    .setPartition(manifests.size())
+                    .setVersion(version)
+                    .setFlushedTs(ts)
+                    .build());
+            changes.addManifests(manifests.getLast());
+        }
+    }
+
     /** Returns false if the edit is rejected; its new segments are then garbage and can never be added. */
     public boolean applyEdit(ManifestEdit edit, long ts, ViewUpdate.Builder changes) {
         if (edit.getPartition() < 0 || edit.getPartition() >= manifests.size()) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.cluster.ManifestOrder;
+import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Cut;
@@ -48,6 +49,7 @@ final class LocalView implements ClusterView {
     private final Set<Integer> damagedPartitions = ConcurrentHashMap.newKeySet();
     private long dropsExpiredTs;
     private boolean knowsLostWrites;
+    private volatile int addedPartitionCount;
     private volatile long gcHorizonTs;
     private volatile long logTruncatedTs;
     private volatile long nextCollectionId;
@@ -96,6 +98,13 @@ final class LocalView implements ClusterView {
         isIndexingPaused = update.getIsIndexingPaused();
         diskShortages = update.getDiskShortagesList();
         isControllerMemoryLow = update.getIsControllerMemoryLow();
+        // A new partition's manifest precedes the count, which precedes the collections that use the partition.
+        if (update.getAddedPartitionCount() > addedPartitionCount) {
+            update.getManifestsList().stream()
+                    .filter(manifest -> manifest.getPartition() >= getPartitionCount())
+                    .forEach(this::updateManifest);
+            addedPartitionCount = update.getAddedPartitionCount();
+        }
         updateCatalog(update);
         update.getManifestsList().forEach(this::updateManifest);
         if (update.getLogShardsCount() > 0) {
@@ -176,7 +185,8 @@ final class LocalView implements ClusterView {
         }
         // Every name gets its new collection before any is removed, so that a replaced name is never missing.
         List<Collection> renamed = new ArrayList<>();
-        for (Collection collection : update.getCollectionsList()) {
+        for (Collection received : update.getCollectionsList()) {
+            Collection collection = Partitioning.recordWrap(received, getPartitionCount());
             Collection previous = collectionsById.put(collection.getId(), collection);
             sortedCollections.put(collection.getName(), collection);
             collectionsByName.put(collection.getName(), collection);
@@ -252,7 +262,7 @@ final class LocalView implements ClusterView {
 
     @Override
     public int getPartitionCount() {
-        return genesis.getPartitionCount();
+        return genesis.getPartitionCount() + addedPartitionCount;
     }
 
     @Override

@@ -35,8 +35,9 @@ final class ChainPlanner {
 
     /** Returns the next chain, and sets {@link Host#run} of each member to its run in the returned builder. */
     static Chain.Builder planChain(Chain current, ReplicaLayout layout, int replicaCount) {
-        Chain.Builder chain = current.toBuilder();
+        Chain.Builder chain = current.toBuilder().setPartitionCount(layout.getPartitionCount());
         if (current.getReplicaCount() != replicaCount
+                || (current.getPartitionCount() != 0 && current.getPartitionCount() != layout.getPartitionCount())
                 || (!assignExistingRuns(chain, layout) && !layout.getStability().awaitsAbsentReaders())) {
             int origin = current.getRunsCount() == 0 ? 0 : current.getRuns(0).getFirstPartition();
             assignNewRuns(chain.clearRuns().setReplicaCount(replicaCount), layout, origin);

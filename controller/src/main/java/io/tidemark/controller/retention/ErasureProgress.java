@@ -71,7 +71,9 @@ public final class ErasureProgress {
             }
             List<ErasureStatus.Blocker> remaining = blockers.listBlockers(erasure);
             if (remaining.isEmpty() && erasure.getIsPurge()) {
-                decisions.addCompletedPurgeTimestamps(erasure.getTs());
+                decisions
+                        .addCompletedPurgeTimestamps(erasure.getTs())
+                        .addAllCompletedPurgeTimestamps(erasure.getRestartedPurgeTimestampsList());
             } else if (remaining.isEmpty()) {
                 decisions.setErasedThroughTs(erasure.getTs());
             } else if (remaining.stream().anyMatch(blocker -> blocker.getKind() == ErasureStatus.Blocker.Kind.NODE)) {
@@ -91,9 +93,12 @@ public final class ErasureProgress {
             return ErasureStatus.newBuilder().setTs(purgeTs).build();
         }
         return erasures.listPending().stream()
-                .filter(erasure -> erasure.getIsPurge() && erasure.getTs() == purgeTs)
+                .filter(erasure -> erasure.getIsPurge()
+                        && (erasure.getTs() == purgeTs
+                                || erasure.getRestartedPurgeTimestampsList().contains(purgeTs)))
                 .findFirst()
-                .map(this::describeErasure)
+                .map(erasure ->
+                        describeErasure(erasure).toBuilder().setTs(purgeTs).build())
                 .orElseThrow(() -> new TidemarkException(
                         ErrorCode.INVALID_REQUEST,
                         "purge_ts " + purgeTs + " is not that of a pending purge or of one of the last "

@@ -22,6 +22,7 @@ import io.tidemark.controller.proto.ErasureSnapshot;
 import io.tidemark.controller.proto.Placement;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.proto.ViewUpdate;
+import io.tidemark.controller.sequencer.StoredFormat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -41,7 +42,7 @@ public final class Erasures {
     /** Applies separately to pending purges, pending scheduled erasures and the remembered complete purges. */
     static final int MAX_ERASURE_COUNT = 1_000;
 
-    private final int partitionCount;
+    private int partitionCount;
     /** Oldest first. */
     private final List<Erasure> pending;
     /** The drops above {@link #erasedThroughTs}, oldest first. */
@@ -60,7 +61,7 @@ public final class Erasures {
 
     public Erasures(StateSnapshot snapshot) {
         ErasureSnapshot stored = snapshot.getErasures();
-        partitionCount = snapshot.getView().getGenesis().getPartitionCount();
+        partitionCount = StoredFormat.getPartitionCount(snapshot.getView());
         pending = new ArrayList<>(stored.getPendingList());
         drops = new ArrayList<>(stored.getDropsList());
         cacheNodes = new TreeSet<>(stored.getCacheNodesList());
@@ -71,6 +72,10 @@ public final class Erasures {
         scheduledTs = stored.getScheduledTs();
         erasedThroughTs = stored.getErasedThroughTs();
         recordPlacement(snapshot.getView().getPlacement());
+    }
+
+    public void raisePartitionCount(int partitionCount) {
+        this.partitionCount = partitionCount;
     }
 
     List<Erasure> listPending() {
@@ -150,12 +155,41 @@ public final class Erasures {
         BitSet partitions = new BitSet();
         partitions.set(0, partitionCount, collections.isEmpty());
         collections.forEach(collection -> streamPartitions(collection).forEach(partitions::set));
-        // The timestamp identifies a purge, so those of one cut are combined.
-        if (!pending.isEmpty() && pending.getLast().getTs() == ts) {
-            partitions.or(getPartitions(pending.removeLast()));
-        }
-        pending.add(startErasure(ts, partitions, shards).setIsPurge(true).build());
+        addPurge(startErasure(ts, partitions, shards).build());
         return collections;
+    }
+
+    /** The timestamp identifies a purge, so those of one cut are combined. */
+    private void addPurge(Erasure purge) {
+        BitSet partitions = getPartitions(purge);
+        Erasure.Builder combined = purge.toBuilder().setIsPurge(true);
+        if (!pending.isEmpty() && pending.getLast().getTs() == purge.getTs()) {
+            partitions.or(getPartitions(pending.getLast()));
+            combined.mergeFrom(pending.removeLast());
+        }
+        pending.add(combined.setPartitions(ByteString.copyFrom(partitions.toByteArray()))
+                .build());
+    }
+
+    /** Must follow {@link #startPurge}. The copies may still have documents that were deleted before that purge. */
+    public void awaitCopies(List<Long> copyIds) {
+        pending.add(pending.removeLast().toBuilder().addAllCopyIds(copyIds).build());
+    }
+
+    /** Moves the purges that await {@code ended} to {@code ts}, at which it was published or dropped, and adds its partitions. */
+    public void restartPurges(Collection ended, long ts, List<LogShard> shards) {
+        for (Erasure purge : listPending()) {
+            if (purge.getCopyIdsList().contains(ended.getId())) {
+                pending.remove(purge);
+                BitSet partitions = getPartitions(purge);
+                streamPartitions(ended).forEach(partitions::set);
+                addPurge(startErasure(ts, partitions, shards)
+                        .addAllCopyIds(Iterables.filter(purge.getCopyIdsList(), id -> id != ended.getId()))
+                        .addAllRestartedPurgeTimestamps(purge.getRestartedPurgeTimestampsList())
+                        .addRestartedPurgeTimestamps(purge.getTs())
+                        .build());
+            }
+        }
     }
 
     /** Must follow the commands of the cut. */
@@ -245,6 +279,7 @@ public final class Erasures {
                 addTargets(erasure, manifests);
             }
             if (erasure.getCleanupTs() == 0
+                    && erasure.getCopyIdsCount() == 0
                     && (isNewlyDue || changes.getManifestsCount() > 0)
                     && streamUnmergedPartitions(erasure, manifests).findAny().isEmpty()) {
                 pending.set(index, erasure.toBuilder().setCleanupTs(ts).build());

@@ -35,7 +35,7 @@ public final class CollectionWriteRanges {
     public void recordCut(Cut cut, List<ShardReport> reports, ViewUpdate.Builder changes, long truncatedTs) {
         for (ShardRange range : cut.getRangesList()) {
             ShardReport report = CutLog.getReport(range, reports);
-            if (report.getAfterIndex() <= range.getAfterIndex() && report.getNextSequenceByCollectionCount() > 0) {
+            if (listsCollections(report, range)) {
                 report.getNextSequenceByCollectionMap()
                         .forEach((id, nextSequence) -> addRange(id, range, nextSequence, truncatedTs));
             } else if (range.getRecordCount() > 0) {
@@ -61,6 +61,23 @@ public final class CollectionWriteRanges {
                         .mapToLong(WriteRanges.Range::getAfterTs)
                         .findFirst()
                         .orElse(latestTs));
+    }
+
+    /** Returns false only if the collection has no record above {@code afterTs}, also in the unrecorded {@code cut}. */
+    public boolean mayHaveRecordAfter(long collectionId, long afterTs, Cut cut, List<ShardReport> reports) {
+        for (ShardRange range : cut.getRangesList()) {
+            ShardReport report = CutLog.getReport(range, reports);
+            if (listsCollections(report, range)
+                    ? report.getNextSequenceByCollectionOrDefault(collectionId, 0) > range.getFirstSequence()
+                    : range.getRecordCount() > 0) {
+                return true;
+            }
+        }
+        return findIdleThroughTs(collectionId, afterTs, Long.MAX_VALUE) != Long.MAX_VALUE;
+    }
+
+    private static boolean listsCollections(ShardReport report, ShardRange range) {
+        return report.getAfterIndex() <= range.getAfterIndex() && report.getNextSequenceByCollectionCount() > 0;
     }
 
     public void writeSnapshot(StateSnapshot.Builder snapshot) {

@@ -42,7 +42,7 @@ public final class CutLog {
     private final Set<BatchRevocation> revocations;
 
     /** By partition: no truncated record of the partition has a later timestamp. */
-    private final long[] truncatedWriteTimestamps;
+    private long[] truncatedWriteTimestamps;
 
     private long truncatedTs;
     /** Without the cut that is being applied, whose size is {@link #appendedBytes}. */
@@ -53,7 +53,7 @@ public final class CutLog {
 
     public CutLog(StateSnapshot snapshot) {
         BitSet partitions = new BitSet();
-        partitions.set(0, snapshot.getView().getGenesis().getPartitionCount());
+        partitions.set(0, StoredFormat.getPartitionCount(snapshot.getView()));
         allPartitions = ByteString.copyFrom(partitions.toByteArray());
         shards = new ArrayList<>(snapshot.getView().getLogShardsList());
         for (int shardId = 0; shardId < snapshot.getNextSequencesCount(); shardId++) {
@@ -65,7 +65,7 @@ public final class CutLog {
         }
         snapshot.getCutsList().forEach(cut -> addCut(StoredFormat.parseCut(cut).getTs(), cut));
         truncatedTs = snapshot.getView().getLogTruncatedTs();
-        truncatedWriteTimestamps = new long[snapshot.getView().getGenesis().getPartitionCount()];
+        truncatedWriteTimestamps = new long[StoredFormat.getPartitionCount(snapshot.getView())];
         Arrays.setAll(
                 truncatedWriteTimestamps,
                 partition -> partition < snapshot.getTruncatedWriteTimestampsCount()
@@ -269,5 +269,9 @@ public final class CutLog {
                         .toList())
                 .setPartitions(
                         report.getAfterIndex() > shard.getSequencedIndex() ? allPartitions : report.getPartitions());
+    }
+
+    public void raisePartitionCount(int partitionCount) {
+        truncatedWriteTimestamps = Arrays.copyOf(truncatedWriteTimestamps, partitionCount);
     }
 }

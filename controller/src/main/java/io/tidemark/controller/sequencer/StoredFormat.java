@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.StateSnapshot;
+import io.tidemark.controller.proto.ViewUpdate;
 
 /** The encoding of Raft entries and snapshots. The Raft storage checksums both. */
 public final class StoredFormat {
@@ -49,5 +50,10 @@ public final class StoredFormat {
             throw new IllegalStateException("Controller state has format version " + version
                     + "; this build reads versions " + LEGACY_VERSION + " to " + VERSION);
         }
+    }
+
+    /** @param view has a genesis */
+    public static int getPartitionCount(ViewUpdate view) {
+        return view.getGenesis().getPartitionCount() + view.getAddedPartitionCount();
     }
 }

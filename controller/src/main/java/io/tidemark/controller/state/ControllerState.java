@@ -17,6 +17,7 @@ import io.tidemark.api.proto.ShardReport;
 import io.tidemark.api.proto.Topology;
 import io.tidemark.controller.catalog.BulkLoads;
 import io.tidemark.controller.catalog.Catalog;
+import io.tidemark.controller.catalog.CollectionCopies;
 import io.tidemark.controller.catalog.DamageRecords;
 import io.tidemark.controller.catalog.Manifests;
 import io.tidemark.controller.catalog.ObjectLedger;
@@ -56,6 +57,7 @@ public final class ControllerState {
 
     private final Genesis genesis;
     private final Catalog catalog;
+    private final CollectionCopies copies;
     private final CutLog cutLog;
     private final ObjectLedger ledger;
     private final Manifests manifests;
@@ -83,6 +85,7 @@ public final class ControllerState {
         genesis = view.getGenesis();
         erasures = new Erasures(snapshot);
         catalog = new Catalog(snapshot, this::recordDrop);
+        copies = new CollectionCopies(catalog);
         cutLog = new CutLog(snapshot);
         ledger = new ObjectLedger(snapshot);
         manifests = new Manifests(snapshot, ledger);
@@ -129,7 +132,7 @@ public final class ControllerState {
         }
         List<Reply> replies = new ArrayList<>();
         for (IdentifiedCommand identified : entry.getCommandsList()) {
-            replies.add(outcomes.executeOnce(identified, ts, command -> executeCommand(command, entry, ts, changes)));
+            replies.add(outcomes.executeOnce(identified, ts, command -> executeCommand(command, entry, cut, changes)));
         }
         // A loss that release 0.5.0 applied can restore an older, larger version of a document.
         if (!StoredFormat.isLegacy(entry)
@@ -316,7 +319,8 @@ public final class ControllerState {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private CommandResult executeCommand(Command command, Entry entry, long ts, ViewUpdate.Builder changes) {
+    private CommandResult executeCommand(Command command, Entry entry, Cut cut, ViewUpdate.Builder changes) {
+        long ts = cut.getTs();
         ledger.checkObjectStoreId(command.getObjectStoreId());
         CommandResult.Builder result = CommandResult.newBuilder().setTs(ts);
         switch (command.getKindCase()) {
@@ -327,9 +331,16 @@ public final class ControllerState {
             }
             case DROP_COLLECTION ->
                 result.setCollection(catalog.dropCollection(command.getDropCollection(), ts, changes));
+            case FENCE_COPY -> result.setCollection(copies.fenceCopy(command.getFenceCopy(), ts, changes));
+            case HOLD_WRITES -> copies.holdWrites(command.getHoldWrites(), ts, changes);
             case PUBLISH_COLLECTION -> {
+                long copiedThroughTs = command.getPublishCollection().getCopiedThroughTs();
+                copies.checkPublication(
+                        command.getPublishCollection(),
+                        id -> writeRanges.mayHaveRecordAfter(id, copiedThroughTs, cut, entry.getShardReportsList()));
                 result.setCollection(catalog.publishCollection(command.getPublishCollection(), ts, changes));
                 loads.removeLoad(result.getCollection().getId());
+                erasures.restartPurges(result.getCollection(), ts, cutLog.listShards());
             }
             case UPDATE_LOAD -> result.setLoadStatus(loads.updateLoad(command.getUpdateLoad(), ts, changes));
             case RENEW_COLLECTION -> result.setCollection(catalog.renewCollection(command.getRenewCollection(), ts));
@@ -337,6 +348,7 @@ public final class ControllerState {
                 String name = command.getStartPurge();
                 erasures.startPurge(name, catalog.findCollection(name), ts, cutLog.listShards())
                         .forEach(result::setCollection);
+                erasures.awaitCopies(copies.listCopyIds(name));
             }
             case SET_INDEXING_PAUSED -> isIndexingPaused = command.getSetIndexingPaused();
             case REQUEST_FLUSH -> erasures.requireFlush(ts);
@@ -358,8 +370,10 @@ public final class ControllerState {
             case CONFIRM_DELETION ->
                 ledger.confirmDeletion(command.getConfirmDeletion().getObjectKeysList());
             case SET_PIN -> result.setPin(retention.setPin(command.getSetPin(), ts, cutLog.getTruncatedTs()));
-            case CHANGE_TOPOLOGY ->
+            case CHANGE_TOPOLOGY -> {
+                raisePartitionCount(command.getChangeTopology().getPartitionCount(), ts, changes);
                 topology = TopologyChanges.applyChange(topology, command.getChangeTopology(), cutLog);
+            }
             case REPORT_DAMAGE ->
                 manifests.updateManifests(
                         manifest -> DamageRecords.applyReport(manifest, command.getReportDamage(), ts), ts, changes);
@@ -370,8 +384,27 @@ public final class ControllerState {
         return result.build();
     }
 
+    /** @param partitionCount 0 to keep the count */
+    private void raisePartitionCount(int partitionCount, long ts, ViewUpdate.Builder changes) {
+        if (partitionCount == 0 || partitionCount == manifests.getPartitionCount()) {
+            return;
+        }
+        if (partitionCount < manifests.getPartitionCount()) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "count is " + partitionCount + ", but the cluster has " + manifests.getPartitionCount()
+                            + " partitions, and partitions cannot be removed");
+        }
+        manifests.raisePartitionCount(partitionCount, ts, changes);
+        catalog.raisePartitionCount(partitionCount);
+        cutLog.raisePartitionCount(partitionCount);
+        erasures.raisePartitionCount(partitionCount);
+        changeTimes.raisePartitionCount(partitionCount);
+    }
+
     private void recordDrop(Collection collection, long ts) {
         erasures.recordDrop(collection, ts);
+        erasures.restartPurges(collection, ts, cutLog.listShards());
         loads.removeLoad(collection.getId());
     }
 
@@ -411,6 +444,7 @@ public final class ControllerState {
     private ViewUpdate buildUpdate(ViewUpdate.Builder update) {
         catalog.writeScalars(update);
         return update.setTerm(term)
+                .setAddedPartitionCount(manifests.getPartitionCount() - genesis.getPartitionCount())
                 .setCut(latestCut)
                 .setLastWriteTs(epochs.getLastWriteTs())
                 .setGcHorizonTs(retention.getGcHorizonTs())

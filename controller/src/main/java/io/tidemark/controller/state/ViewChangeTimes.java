@@ -3,6 +3,7 @@ package io.tidemark.controller.state;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.controller.proto.Placement;
 import io.tidemark.controller.proto.ViewUpdate;
+import io.tidemark.controller.sequencer.StoredFormat;
 import java.util.Arrays;
 import java.util.List;
 
@@ -11,13 +12,17 @@ import java.util.List;
  * times are not stored: a member that starts from a snapshot assumes that everything changed at the snapshot's cut.
  */
 final class ViewChangeTimes {
-    private final long[] manifestTimestamps;
+    private long[] manifestTimestamps;
     private long placementTs;
 
     ViewChangeTimes(ViewUpdate view) {
         placementTs = view.getCut().getTs();
-        manifestTimestamps = new long[view.getGenesis().getPartitionCount()];
+        manifestTimestamps = new long[StoredFormat.getPartitionCount(view)];
         Arrays.fill(manifestTimestamps, placementTs);
+    }
+
+    void raisePartitionCount(int partitionCount) {
+        manifestTimestamps = Arrays.copyOf(manifestTimestamps, partitionCount);
     }
 
     void recordChanges(ViewUpdate.Builder changes, long ts) {

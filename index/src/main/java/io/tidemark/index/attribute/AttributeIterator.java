@@ -3,6 +3,7 @@ package io.tidemark.index.attribute;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.tidemark.api.CopiedRows;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Value;
 import java.io.IOException;
@@ -17,8 +18,8 @@ public final class AttributeIterator {
     private int valueEnd;
 
     public AttributeIterator(ByteString attributes) {
-        this.attributes = attributes;
-        input = attributes.newCodedInput();
+        this.attributes = CopiedRows.removePrefix(attributes);
+        input = this.attributes.newCodedInput();
     }
 
     /** Returns false at the end. */

@@ -2,6 +2,7 @@ package io.tidemark.index.partition;
 
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.CopiedRows;
 import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.FetchRequest;
 import io.tidemark.api.proto.ScanRequest;
@@ -51,7 +52,7 @@ public final class PartitionSnapshot implements AutoCloseable {
     public @Nullable StoredDocument fetchDocument(long collectionId, ByteString id, FetchRequest fields) {
         checkAccess();
         StoredDocument document = readDocument(new DocumentKey(collectionId, id), fields);
-        return document == null || document.getIsDeleted() ? null : document;
+        return document == null || (document.getIsDeleted() && !fields.getIncludesDeleted()) ? null : document;
     }
 
     /**
@@ -95,13 +96,15 @@ public final class PartitionSnapshot implements AutoCloseable {
             int row = source.mayHaveVisibleRows(snapshotTs) ? source.findVisibleRow(key, snapshotTs) : -1;
             if (row >= 0) {
                 StoredText stored = source.getIndex(StoredTextComponent.INSTANCE);
+                ByteString attributes = source.getAttributes(row);
                 return document.setCommitTs(source.getRows().getCommitTs(row))
                         .setText(
                                 fields.getOmitsText()
                                         ? ByteString.EMPTY
                                         : TextFields.selectFields(stored.getText(row), fields.getTextFieldMask()))
                         .setVector(fields.getOmitsVector() ? ByteString.EMPTY : stored.getVector(row))
-                        .setAttributes(source.getAttributes(row))
+                        .setAttributes(CopiedRows.removePrefix(attributes))
+                        .setOriginalCommitTs(CopiedRows.getOriginalCommitTs(attributes))
                         .build();
             }
         }

@@ -2,6 +2,7 @@ package io.tidemark.index.segment;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.AttributePatches;
+import io.tidemark.api.CopiedRows;
 import io.tidemark.api.TextFields;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Operation;
@@ -73,7 +74,8 @@ public record ResolvedMutation(
 
     /** Returns true if the versioned {@code operation} applies to a key whose last client version is {@code recordedVersion}. */
     public static boolean supersedesVersion(Operation operation, long recordedVersion) {
-        return operation.getIsDelete()
+        // A copy has the recorded version of its id, which a patch or an unversioned upsert has left unchanged.
+        return operation.getIsDelete() || CopiedRows.hasPrefix(operation.getAttributes())
                 ? operation.getVersion() >= recordedVersion
                 : operation.getVersion() > recordedVersion;
     }

@@ -1,6 +1,7 @@
 package io.tidemark.index.segment;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.CopiedRows;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.stored.StoredText;
@@ -113,6 +114,12 @@ public abstract sealed class RowSource permits HeadSource, Segment {
     /** Returns a serialized {@code Attributes} message. */
     public final ByteString getAttributes(int row) {
         return getRowTable().getAttributes(row);
+    }
+
+    /** Returns the row's {@code commit_ts} as clients see it. */
+    public final long getClientCommitTs(int row) {
+        long originalCommitTs = CopiedRows.getOriginalCommitTs(getAttributes(row));
+        return originalCommitTs != 0 ? originalCommitTs : getRows().getCommitTs(row);
     }
 
     /** Ends the key's live row and returns true, if this source has it. Only the partition's writer calls this. */

@@ -107,7 +107,8 @@ public final class CheckpointWriter {
                 .setClusterId(ClusterId.fromCursorKey(view.getCursorKey()).text())
                 .setPosition(getLatestPosition())
                 .build();
-        return captured;
+        // A collection may use a partition that was added during the capture.
+        return captured.getManifestsCount() == view.getPartitionCount() ? captured : captureView();
     }
 
     private HistoryPosition getLatestPosition() {

@@ -10,11 +10,11 @@ import java.util.BitSet;
 public final class FlushSchedule {
     private static final int MAX_PHASE_COUNT = 8;
 
-    private final int partitionCount;
     private final int phaseCount;
     private final long phaseNanos;
     private final long startNanos;
     private final BitSet duePartitions = new BitSet();
+    private int partitionCount;
     private long lastPhase;
 
     public FlushSchedule(Duration flushInterval, int partitionCount, long nowNanos) {
@@ -22,6 +22,10 @@ public final class FlushSchedule {
         this.phaseCount = Math.clamp(flushInterval.toSeconds(), 1, MAX_PHASE_COUNT);
         this.phaseNanos = flushInterval.toNanos() / phaseCount;
         this.startNanos = nowNanos;
+    }
+
+    public void setPartitionCount(int partitionCount) {
+        this.partitionCount = partitionCount;
     }
 
     public void advanceTime(long nowNanos) {

@@ -148,7 +148,11 @@ final class SegmentRepair {
             if (checkpoint == null || !Checkpoints.isInHistory(checkpoint, view)) {
                 continue;
             }
-            PartitionManifest base = checkpoint.getManifests(target.partition());
+            PartitionManifest base = target.partition() < checkpoint.getManifestsCount()
+                    ? checkpoint.getManifests(target.partition())
+                    : PartitionManifest.newBuilder()
+                            .setPartition(target.partition())
+                            .build();
             if (ManifestOrder.isNewer(base, manifest)
                     || base.getSegmentsList().contains(target.info())
                     || triedVersions.contains(base.getVersion())) {

@@ -175,6 +175,7 @@ public final class MergerRouter implements Router {
         if (usableIndexes.isEmpty()) {
             return Map.of();
         }
+        readers.includePartition(partitions.length() - 1);
         int sliceCount = SLICES_PER_RANGE * countRanges();
         int partitionCount = readers.getPartitionCount();
         for (int slice = 0; slice < sliceCount; slice++) {

@@ -20,9 +20,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The connections to all assigned readers, by lane and partition. */
 public final class ReaderPool {
@@ -34,10 +36,12 @@ public final class ReaderPool {
     private static final long ROTATION_MICROS = 2_000_000;
 
     private final LongAccumulator latestAppliedTs = new LongAccumulator(Math::max, 0);
-    private final int partitionCount;
+
     private final Link.Factory links;
     private final Scheduler scheduler;
-    private final List<PartitionReplicas> replicaSets;
+    /** By partition and then by lane. It only grows. */
+    private final AtomicReference<List<PartitionReplicas>> replicaSets = new AtomicReference<>(List.of());
+
     private final HedgePolicy keywordHedgePolicy = new HedgePolicy();
     private final HedgePolicy vectorHedgePolicy = new HedgePolicy();
     private final Map<Long, ReaderPeer> readersByProcessId = new ConcurrentHashMap<>();
@@ -50,21 +54,36 @@ public final class ReaderPool {
     private Set<ReaderPeer> weightedReaders = Set.of();
 
     public ReaderPool(int partitionCount, Link.Factory links, Scheduler scheduler) {
-        this.partitionCount = partitionCount;
+
         this.links = links;
         this.scheduler = scheduler;
-        this.replicaSets = LANES.stream()
-                .flatMap(lane -> IntStream.range(0, partitionCount)
-                        .mapToObj(partition -> new PartitionReplicas(lane, partition)))
-                .toList();
+        raisePartitionCount(partitionCount);
     }
 
+    private void raisePartitionCount(int partitionCount) {
+        replicaSets.updateAndGet(known -> Stream.concat(
+                        known.stream(),
+                        IntStream.range(known.size() / LANES.size(), partitionCount)
+                                .boxed()
+                                .flatMap(partition ->
+                                        LANES.stream().map(lane -> new PartitionReplicas(lane, partition))))
+                .toList());
+    }
+
+    /** Adds {@code partition} if it is new, because a request can name it before a placement does. */
     public PartitionReplicas getReplicas(Lane lane, int partition) {
-        return replicaSets.get(lane == Lane.KEYWORD ? partition : partitionCount + partition);
+        includePartition(partition);
+        return replicaSets.get().get(LANES.size() * partition + (lane == Lane.KEYWORD ? 0 : 1));
+    }
+
+    void includePartition(int partition) {
+        if (partition >= getPartitionCount()) {
+            raisePartitionCount(partition + 1);
+        }
     }
 
     public List<PartitionReplicas> getAllReplicas() {
-        return replicaSets;
+        return replicaSets.get();
     }
 
     /** Returns the network's round trip that nine tenths of the readers do not exceed. */
@@ -103,7 +122,7 @@ public final class ReaderPool {
     }
 
     int getPartitionCount() {
-        return partitionCount;
+        return replicaSets.get().size() / LANES.size();
     }
 
     List<ReaderPeer> getReaders() {
@@ -116,7 +135,7 @@ public final class ReaderPool {
 
     /** Returns about how many readers of both lanes hold {@code partitions}. */
     public int estimateReaderCount(BitSet partitions) {
-        return Math.ceilDiv(partitions.cardinality() * countReaders(), partitionCount);
+        return Math.ceilDiv(partitions.cardinality() * countReaders(), getPartitionCount());
     }
 
     Set<ReaderPeer> listReaders(BitSet partitions) {
@@ -164,6 +183,7 @@ public final class ReaderPool {
     }
 
     private void updateShares(Lane lane, Set<ReaderPeer> serving) {
+        int partitionCount = getPartitionCount();
         List<List<ReaderPeer>> placement = IntStream.range(0, partitionCount)
                 .mapToObj(partition -> getReplicas(lane, partition).getReaders().stream()
                         .filter(serving::contains)
@@ -202,7 +222,7 @@ public final class ReaderPool {
             used.put(endpoint, reader);
             assignment.getPartitionsList().forEach(partition -> holders.put(getReplicas(lane, partition), reader));
         }
-        replicaSets.forEach(replicas -> replicas.setReaders(holders.get(replicas)));
+        getAllReplicas().forEach(replicas -> replicas.setReaders(holders.get(replicas)));
         unused.values().forEach(reader -> reader.getLink().close());
         connections = used;
         readers = List.copyOf(used.values());

@@ -61,9 +61,10 @@ final class StoreComparison {
         }
         // In this order, the view includes everything that an indexer had seen when it wrote the backup.
         controller.requestFreshCut().get();
-        return backup.getManifestsCount() != view.getPartitionCount()
+        return backup.getManifestsCount() > view.getPartitionCount()
                 || Epochs.lacksPosition(view.getEpochHistory(), backup.getLastWrite())
                 || listManifests().stream()
+                        .filter(known -> known.getPartition() < backup.getManifestsCount())
                         .anyMatch(known -> ManifestOrder.isNewer(backup.getManifests(known.getPartition()), known));
     }
 

@@ -110,6 +110,7 @@ record LoadRoutes(ControllerClient controller) {
                 case "collection" -> command.setName(input.readString());
                 case "load_id" -> loadId = input.readString();
                 case "input_count" -> command.setLoadInputCount(input.readOptionalInteger(1, MAX_INPUT_COUNT, 1));
+                case "reindex" -> command.setIsReindexed(input.readBoolean());
                 case "replace" -> replaces = input.readBoolean();
                 case "origin" -> command.setOrigin(PublishParser.readOrigin(input));
                 default ->
@@ -118,7 +119,7 @@ record LoadRoutes(ControllerClient controller) {
                             name,
                             command,
                             controller.getView().getPartitionCount(),
-                            "collection, load_id, input_count, replace, origin,  ");
+                            "collection, load_id, input_count, replace, reindex, origin,  ");
             }
         }
         long suffix = Hashing.sha256().hashUnencodedChars(loadId).asLong();

@@ -1,5 +1,6 @@
 package io.tidemark.broker.api.admin;
 
+import io.tidemark.api.Limits;
 import io.tidemark.api.proto.ChangeTopology;
 import io.tidemark.api.proto.ReplaceMember;
 import io.tidemark.broker.json.JsonInput;
@@ -74,18 +75,30 @@ public final class TopologyParser {
     }
 
     public static ChangeTopology parseLogShardCount(byte[] body) {
+        return ChangeTopology.newBuilder()
+                .setLogShardCount(parseCount(body, MAX_LOG_SHARD_COUNT, "log shards"))
+                .build();
+    }
+
+    public static ChangeTopology parsePartitionCount(byte[] body) {
+        return ChangeTopology.newBuilder()
+                .setPartitionCount(parseCount(body, Limits.MAX_PARTITION_COUNT, "partitions"))
+                .build();
+    }
+
+    private static int parseCount(byte[] body, int maxCount, String unit) {
         return JsonInput.parseBody(body, input -> {
-            int shardCount = 0;
+            int count = 0;
             for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
                 if (!name.equals("count")) {
                     throw input.refuseField("count");
                 }
-                shardCount = input.readOptionalInteger(1, MAX_LOG_SHARD_COUNT, 0);
+                count = input.readOptionalInteger(1, maxCount, 0);
             }
-            if (shardCount == 0) {
-                throw JsonInput.createFailure("'count' is required; pass the total number of log shards");
+            if (count == 0) {
+                throw JsonInput.createFailure("'count' is required; pass the total number of " + unit);
             }
-            return ChangeTopology.newBuilder().setLogShardCount(shardCount).build();
+            return count;
         });
     }
 }

@@ -29,6 +29,7 @@ record TopologyRoutes(ControllerClient controller) {
                 new JsonRoute(Method.POST, "/v1/admin/drain", "drain_node", this::drainNode),
                 new JsonRoute(Method.POST, "/v1/admin/replicas", "set_replicas", this::setReplicaCounts),
                 new JsonRoute(Method.POST, "/v1/admin/replace-member", "replace_member", this::replaceMember),
+                new JsonRoute(Method.POST, "/v1/admin/partitions", "set_partitions", this::setPartitionCount),
                 new JsonRoute(Method.POST, "/v1/admin/log-shards", "set_log_shards", this::setLogShardCount));
     }
 
@@ -66,6 +67,12 @@ record TopologyRoutes(ControllerClient controller) {
         ChangeTopology change = TopologyParser.parseLogShardCount(exchange.readBody());
         submitChange(change, exchange);
         return json -> json.writeNumberProperty("count", change.getLogShardCount());
+    }
+
+    private JsonBody setPartitionCount(Exchange exchange) {
+        ChangeTopology change = TopologyParser.parsePartitionCount(exchange.readBody());
+        submitChange(change, exchange);
+        return json -> json.writeNumberProperty("count", change.getPartitionCount());
     }
 
     private JsonBody replaceMember(Exchange exchange) {

@@ -1,0 +1,101 @@
+package io.tidemark.cli;
+
+import com.google.common.base.Stopwatch;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.cli.bulk.BulkLoader;
+import io.tidemark.cli.bulk.LoadRequest;
+import io.tidemark.cli.bulk.LoaderOptions;
+import io.tidemark.cli.bulk.ReindexInput;
+import io.tidemark.cli.exporter.RenewedPin;
+import io.tidemark.client.Analyzer;
+import io.tidemark.client.BrokerOptions;
+import io.tidemark.client.CollectionInfo;
+import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.TidemarkClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code tidemark reindex}. */
+@Command(
+        name = "reindex",
+        description = "Rebuilds a collection under its own name while it serves, and loses no write.",
+        sortOptions = false)
+public final class ReindexCommand implements Callable<Integer> {
+    private static final Duration PIN_TTL = Duration.ofMinutes(2);
+
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
+
+    @Option(names = "--collection", paramLabel = "NAME", required = true, description = "The collection to rebuild.")
+    private String collection = "";
+
+    @Option(
+            names = "--partitions",
+            paramLabel = "COUNT",
+            description = "The new partition count, at most the cluster's; see `set-partitions`. Default: unchanged.")
+    private @Nullable Integer partitionCount;
+
+    @Option(
+            names = "--analyzer",
+            paramLabel = "NAME",
+            description =
+                    "The new analyzer: multilingual, multilingual_english, standard or english. Default: unchanged.")
+    private @Nullable Analyzer analyzer;
+
+    @Mixin
+    private LoaderOptions loaderOptions = new LoaderOptions();
+
+    @Mixin
+    private BrokerOptions brokers = new BrokerOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        CollectionInfo original;
+        try (TidemarkClient client = brokers.createInteractiveClient()) {
+            original = client.getCollection(collection);
+            checkPartitionCount(
+                    client.getStatusJson().required("partition_count").intValue());
+        }
+        CollectionSettings settings = original.toSettings()
+                .withPartitions(Objects.requireNonNullElse(partitionCount, original.partitions()))
+                .withAnalyzer(Objects.requireNonNullElse(analyzer, original.analyzer()));
+        Consumer<String> messages = spec.commandLine().getErr()::println;
+        try (TidemarkClient client = brokers.createClient(BulkLoader.CLIENT_OPTIONS);
+                BulkLoader loader = loaderOptions.createLoader(client, messages);
+                RenewedPin _ = RenewedPin.createHoldingChanges(client, PIN_TTL, messages)) {
+            // Only the switch may drop the original.
+            LoadRequest request =
+                    LoadRequest.forOneWorker(collection, settings, /* replaces= */ false, original.origin());
+            Collection published = loader.runLoad(request, new ReindexInput(client, collection, original, messages))
+                    .getCollection();
+            spec.commandLine()
+                    .getOut()
+                    .printf(
+                            Locale.ROOT,
+                            "Reindexed '%s' in %.1f s (partitions %d, published_ts %d)%n",
+                            collection,
+                            stopwatch.elapsed().toMillis() / 1e3,
+                            published.getPartitionCount(),
+                            published.getPublishedTs());
+        }
+        return 0;
+    }
+
+    private void checkPartitionCount(int clusterPartitionCount) {
+        if (partitionCount != null && (partitionCount < 1 || partitionCount > clusterPartitionCount)) {
+            throw new IllegalArgumentException("--partitions must be from 1 to " + clusterPartitionCount + ", but is "
+                    + partitionCount + "; `set-partitions` raises the cluster's count");
+        }
+    }
+}

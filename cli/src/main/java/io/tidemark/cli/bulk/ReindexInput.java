@@ -1,0 +1,83 @@
+package io.tidemark.cli.bulk;
+
+import io.tidemark.api.Limits;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.LoadStatus;
+import io.tidemark.client.CollectionInfo;
+import io.tidemark.client.ScanRequest;
+import io.tidemark.client.ScanResponse;
+import io.tidemark.client.StoredDocument;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.VersionedDelete;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+
+/** Loads a collection's snapshot at the creation of its copy, and then has a broker copy the later writes and switch. */
+public record ReindexInput(TidemarkClient client, String collection, CollectionInfo original, Consumer<String> messages)
+        implements LoadInput {
+    private static final int PAGE_SIZE = 5000;
+    private static final int ESTIMATED_ROW_BYTES = 16 << 10;
+    private static final int MAX_SWITCH_ATTEMPT_COUNT = 20;
+
+    /** Lets the delayed writes commit before the next attempt delays others. */
+    private static final Duration SWITCH_RETRY_DELAY = Duration.ofSeconds(2);
+
+    @Override
+    public boolean isReindex() {
+        return true;
+    }
+
+    /** Overestimates, so that only a small collection's rows stay on the local disk. */
+    @Override
+    public long estimateSizeBytes() {
+        return original.documentCount() * ESTIMATED_ROW_BYTES;
+    }
+
+    @Override
+    public void readRows(int inputIndex, Shuffle shuffle) throws IOException {
+        if (client.getCollection(collection).createdTs() != original.createdTs()) {
+            throw new IOException("Collection '" + collection + "' was dropped or replaced during the reindex");
+        }
+        Collection copy = shuffle.getCollection();
+        ScanRequest request = ScanRequest.DEFAULT
+                .withSnapshotTs(copy.getCreatedTs())
+                .withLimit(PAGE_SIZE)
+                .withTimeoutMs(Limits.MAX_TIMEOUT_MS);
+        try (Shuffle.RowWriter writer = shuffle.openWriter()) {
+            for (ScanResponse page : client.scanPages(collection, request)) {
+                for (StoredDocument document : page.documents()) {
+                    writer.addRow(0, document.commitTs(), DocumentEncoder.encodeUpsert(document.toDocument(), copy));
+                }
+                for (VersionedDelete delete : page.deletes()) {
+                    writer.addDelete(0, delete.id(), delete.version());
+                }
+            }
+        }
+    }
+
+    @Override
+    public void preparePublication(LoadStatus status) throws IOException, InterruptedException {
+        long throughTs = status.getCollection().getCreatedTs();
+        int attemptCount = 0;
+        while (attemptCount < MAX_SWITCH_ATTEMPT_COUNT) {
+            JsonNode step = client.advanceReindex(status.getCollection().getName(), throughTs);
+            if (step.required("published_ts").longValue() != 0) {
+                return;
+            }
+            throughTs = step.required("through_ts").longValue();
+            messages.accept(String.format(
+                    Locale.ROOT,
+                    "The copy is %.1f s behind",
+                    (step.required("latest_ts").longValue() - throughTs) / 1e6));
+            if (step.required("held_writes").booleanValue()) {
+                attemptCount++;
+                Thread.sleep(SWITCH_RETRY_DELAY);
+            }
+        }
+        throw new IOException("Writes to '" + collection + "' interrupted " + MAX_SWITCH_ATTEMPT_COUNT
+                + " attempts to switch; raise their timeout_ms or lower their rate, and repeat the command");
+    }
+}

@@ -1,0 +1,82 @@
+package io.tidemark.controller.catalog;
+
+import com.google.common.collect.Streams;
+import io.tidemark.api.CollectionNames;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.HoldWrites;
+import io.tidemark.api.proto.PublishCollection;
+import io.tidemark.controller.proto.ViewUpdate;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+
+/**
+ * The commands of a reindex. A <i>copy</i> is its hidden collection. The copy's <i>original</i> is the collection that has had
+ * its base name since before its creation. See {@code journal/reindex.md}.
+ */
+public record CollectionCopies(Catalog catalog) {
+    public Collection fenceCopy(String copyName, long ts, ViewUpdate.Builder changes) {
+        Collection copy = getCopy(copyName);
+        var _ = getOriginal(copy);
+        return catalog.recordPublication(copy.toBuilder(), ts, changes);
+    }
+
+    public void holdWrites(HoldWrites command, long ts, ViewUpdate.Builder changes) {
+        catalog.holdWrites(
+                getOriginal(getCopy(command.getCopyName())),
+                ts + TimeUnit.MILLISECONDS.toMicros(command.getDurationMs()),
+                changes);
+    }
+
+    /** @param mayHaveUncopiedRecord tests a collection id for a record above the command's {@code copied_through_ts} */
+    public void checkPublication(PublishCollection command, LongPredicate mayHaveUncopiedRecord) {
+        Collection source = catalog.findCollection(command.getCollectionId());
+        if (source == null || !isCopy(source)) {
+            return;
+        }
+        if (command.getCopiedThroughTs() == 0) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST, "Only its reindex can publish '" + source.getName() + "'");
+        }
+        if (mayHaveUncopiedRecord.test(getOriginal(source).getId())) {
+            throw new TidemarkException(
+                    ErrorCode.COLLECTION_EXISTS,
+                    "Collection '" + command.getName() + "' has writes after copied_through_ts "
+                            + command.getCopiedThroughTs());
+        }
+    }
+
+    public List<Long> listCopyIds(String originalName) {
+        return Streams.stream(catalog.listCollections())
+                .filter(collection -> isCopy(collection)
+                        && CollectionNames.getBaseName(collection.getName()).equals(originalName))
+                .map(Collection::getId)
+                .toList();
+    }
+
+    private static boolean isCopy(Collection collection) {
+        return collection.getIsReindexed() && CollectionNames.isHidden(collection.getName());
+    }
+
+    private Collection getCopy(String name) {
+        Collection copy = catalog.findCollection(name);
+        if (copy == null || !isCopy(copy) || copy.getIsLoading()) {
+            throw new TidemarkException(
+                    ErrorCode.COLLECTION_NOT_FOUND, "No running reindex has loaded '" + name + "'; start it again");
+        }
+        return copy;
+    }
+
+    private Collection getOriginal(Collection copy) {
+        String name = CollectionNames.getBaseName(copy.getName());
+        Collection original = catalog.findCollection(name);
+        if (original == null || Math.max(original.getCreatedTs(), original.getPublishedTs()) >= copy.getCreatedTs()) {
+            throw new TidemarkException(
+                    ErrorCode.COLLECTION_NOT_FOUND,
+                    "Collection '" + name + "' was dropped or replaced during the reindex");
+        }
+        return original;
+    }
+}

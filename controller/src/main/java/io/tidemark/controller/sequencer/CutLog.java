@@ -33,7 +33,6 @@ public final class CutLog {
     /** The map entry, its key, and the headers of the ByteString and its array. */
     private static final int CUT_OVERHEAD_BYTES = 104;
 
-    private final ByteString allPartitions;
     private final List<LogShard> shards;
     /** Serialized, because the history grows for as long as indexing is paused. */
     private final NavigableMap<Long, ByteString> cutsByTs = new TreeMap<>();
@@ -52,9 +51,6 @@ public final class CutLog {
     private long serializedCutBytes;
 
     public CutLog(StateSnapshot snapshot) {
-        BitSet partitions = new BitSet();
-        partitions.set(0, StoredFormat.getPartitionCount(snapshot.getView()));
-        allPartitions = ByteString.copyFrom(partitions.toByteArray());
         shards = new ArrayList<>(snapshot.getView().getLogShardsList());
         for (int shardId = 0; shardId < snapshot.getNextSequencesCount(); shardId++) {
             shards.set(
@@ -268,7 +264,15 @@ public final class CutLog {
                         .map(BatchRevocation::getCommitDeadlineTs)
                         .toList())
                 .setPartitions(
-                        report.getAfterIndex() > shard.getSequencedIndex() ? allPartitions : report.getPartitions());
+                        report.getAfterIndex() > shard.getSequencedIndex()
+                                ? encodeAllPartitions()
+                                : report.getPartitions());
+    }
+
+    private ByteString encodeAllPartitions() {
+        BitSet partitions = new BitSet();
+        partitions.set(0, truncatedWriteTimestamps.length);
+        return ByteString.copyFrom(partitions.toByteArray());
     }
 
     public void raisePartitionCount(int partitionCount) {

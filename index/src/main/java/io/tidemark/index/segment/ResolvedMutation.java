@@ -75,7 +75,7 @@ public record ResolvedMutation(
     /** Returns true if the versioned {@code operation} applies to a key whose last client version is {@code recordedVersion}. */
     public static boolean supersedesVersion(Operation operation, long recordedVersion) {
         // A copy has the recorded version of its id, which a patch or an unversioned upsert has left unchanged.
-        return operation.getIsDelete() || CopiedRows.hasPrefix(operation.getAttributes())
+        return (operation.getIsDelete() || CopiedRows.hasPrefix(operation.getAttributes()))
                 ? operation.getVersion() >= recordedVersion
                 : operation.getVersion() > recordedVersion;
     }

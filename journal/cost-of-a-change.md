@@ -89,6 +89,8 @@ The chosen rule adds only small segments. A plain 0.5 doubles the rows in segmen
 should be a few percent of a query. **Neither that cost nor the bytes were measured on a real partition.** 6 kB needs text that is not rewritten with its segment.
 
 A reader installs one replacement of 512 MiB or more at a time, so its disk needs space for only one more partition. The largest merge is still the whole partition.
+Its threshold varies by 10% either way with the oldest segment's name. In `MergeStaggerTest`, at most a quarter of 200 equal partitions then become due within one merge's 9 minutes, instead of all.
+The oldest segment's garbage can reach 37% instead of 33%.
 A cap on a segment's size needs a rewrite that drops the rows which newer segments have ended, and repair and erasure assume that a segment follows from its inputs.
 
 ## JVM options: unchanged

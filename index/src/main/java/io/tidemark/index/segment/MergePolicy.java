@@ -32,6 +32,9 @@ public final class MergePolicy {
 
     private static final double LARGE_PARTITION_SIZE_RATIO = 0.8;
 
+    /** {@link #OLDEST_SIZE_RATIO} varies by this fraction among large partitions. */
+    private static final double MAX_STAGGER_FRACTION = 0.1;
+
     /** In a large partition, a segment below the largest one's size divided by this has {@link #MINOR_SEGMENT_SIZE_RATIO}. */
     private static final int MINOR_SEGMENT_DIVISOR = 48;
 
@@ -188,11 +191,16 @@ public final class MergePolicy {
         return Optional.empty();
     }
 
-    /** Returns 1 to 2 for a bulk load's segments. They have one size, and would all be due for their first merge at once. */
+    /**
+     * Partitions have one size and one write rate, so their largest merges would all be due at once. Returns 1 to 2 for a bulk load's
+     * segments, and about 1 for other large ones.
+     */
     private static double computeStaggerFactor(SegmentInfo segment) {
-        return segment.getLoadTs() == 0
-                ? 1
-                : new SplittableRandom(segment.getName().hashCode()).nextDouble(1, 2);
+        SplittableRandom random = new SplittableRandom(segment.getName().hashCode());
+        if (segment.getLoadTs() != 0) {
+            return random.nextDouble(1, 2);
+        }
+        return hasLargeCollection(segment) ? 1 + random.nextDouble(-MAX_STAGGER_FRACTION, MAX_STAGGER_FRACTION) : 1;
     }
 
     /** Frees the rows of dropped collections without waiting for writes. History segments expire instead. */

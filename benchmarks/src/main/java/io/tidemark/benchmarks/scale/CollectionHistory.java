@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks.scale;
 
+import io.tidemark.benchmarks.workload.Shard;
 import io.tidemark.benchmarks.workload.StreamedWorkload;
 import io.tidemark.benchmarks.workload.Tenant;
 import io.tidemark.verifier.reference.StreamedReference;
@@ -16,28 +17,32 @@ import org.jspecify.annotations.Nullable;
 
 /** Every version of a whole-corpus collection, generated again from the seed and from the commit records of all its replays. */
 final class CollectionHistory {
-    private static final int TICKETS_PER_PART = 4096;
+    private static final int TICKETS_PER_PART = 256;
 
     /** @param upsert null for a delete */
     private record Change(long ticket, long commitTs, Tenant.@Nullable WritePlan upsert) {}
 
     private final long documentCount;
+    private final Shard share;
     private final Tenant tenant;
     private final Map<Integer, List<Change>> changesByPart = new ConcurrentHashMap<>();
 
-    private CollectionHistory(StreamedWorkload.Corpus corpus) {
+    private CollectionHistory(StreamedWorkload.Corpus corpus, Shard share) {
+        this.share = share;
         documentCount = corpus.documentCount();
         tenant = Tenant.createWholeCorpus(corpus.seed(), documentCount);
     }
 
-    static List<StreamedReference.Part> listParts(List<CommitRecord> records) {
+    /** Each part is in exactly one {@code share} of a count. */
+    static List<StreamedReference.Part> listParts(List<CommitRecord> records, Shard share) {
         checkRecords(records.stream().map(CommitRecord::replay).toList());
         CollectionHistory history =
-                new CollectionHistory(records.getFirst().replay().corpus());
+                new CollectionHistory(records.getFirst().replay().corpus(), share);
         records.parallelStream().forEach(history::addChanges);
         return IntStream.concat(
                         IntStream.range(0, Math.toIntExact(Math.ceilDiv(history.documentCount, TICKETS_PER_PART))),
                         history.changesByPart.keySet().stream().mapToInt(Integer::intValue))
+                .filter(history::isInShare)
                 .distinct()
                 .<StreamedReference.Part>mapToObj(part -> visitor -> history.visitPart(part, visitor))
                 .toList();
@@ -63,6 +68,10 @@ final class CollectionHistory {
                 });
     }
 
+    private boolean isInShare(long part) {
+        return part % share.count() == share.index();
+    }
+
     private void addChanges(CommitRecord record) {
         StreamedWorkload workload = record.replay().createWorkload();
         record.commitTimestamps().forEach(commitTs -> {
@@ -75,7 +84,7 @@ final class CollectionHistory {
     }
 
     private void addChange(Change change) {
-        if (change.ticket() != Tenant.NO_TICKET) {
+        if (change.ticket() != Tenant.NO_TICKET && isInShare(change.ticket() / TICKETS_PER_PART)) {
             changesByPart
                     .computeIfAbsent(
                             Math.toIntExact(change.ticket() / TICKETS_PER_PART),

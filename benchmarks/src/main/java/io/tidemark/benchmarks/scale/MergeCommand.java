@@ -3,7 +3,9 @@ package io.tidemark.benchmarks.scale;
 import io.tidemark.benchmarks.goodput.AnswerSampler;
 import io.tidemark.benchmarks.goodput.ReportFormatter;
 import io.tidemark.benchmarks.workload.NdjsonReader;
+import io.tidemark.benchmarks.workload.Shard;
 import io.tidemark.client.Json;
+import io.tidemark.storage.ObjectStore;
 import io.tidemark.verifier.reference.ReferenceCollection;
 import io.tidemark.verifier.reference.StreamedReference;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -51,6 +54,18 @@ final class MergeCommand implements Callable<Integer> {
             paramLabel = "SECONDS",
             description = "Judges only the trials whose output lines start with these times.")
     private List<Long> selectedStartTimes = new ArrayList<>();
+
+    @Option(names = "--worker-count", paramLabel = "N", description = "Processes that share --check-answers.")
+    private int workerCount = 1;
+
+    @Option(names = "--worker-index", paramLabel = "N", description = "This process, from 0.")
+    private int workerIndex;
+
+    @Option(
+            names = "--exchange",
+            paramLabel = "STORE",
+            description = "With several workers: a shared directory or s3://BUCKET/PREFIX, new for each check.")
+    private @Nullable String exchangeLocation;
 
     @Override
     public Integer call() throws IOException {
@@ -91,8 +106,7 @@ final class MergeCommand implements Callable<Integer> {
     }
 
     private List<ClientTrial.Result> checkTrials(List<List<ClientTrial>> completeTrials) throws IOException {
-        List<ReferenceCollection> excerpts = StreamedReference.buildExcerpts(
-                CollectionHistory.listParts(readCommitRecords()),
+        List<ReferenceCollection> excerpts = buildExcerpts(
                 listSamples(completeTrials.stream().flatMap(List::stream).toList()));
         List<ClientTrial.Result> results = new ArrayList<>();
         int start = 0;
@@ -107,6 +121,20 @@ final class MergeCommand implements Callable<Integer> {
             start += samples.size();
         }
         return results;
+    }
+
+    private List<ReferenceCollection> buildExcerpts(List<AnswerSampler.Sample> samples) throws IOException {
+        Shard worker = new Shard(workerIndex, workerCount);
+        List<StreamedReference.Part> parts = CollectionHistory.listParts(readCommitRecords(), worker);
+        if (workerCount == 1) {
+            return StreamedReference.buildExcerpts(parts, samples, StreamedReference.Reducer.SINGLE_PROCESS);
+        }
+        if (exchangeLocation == null) {
+            throw new IllegalArgumentException("--worker-count " + workerCount + " needs --exchange");
+        }
+        try (ObjectStore store = ObjectStore.open(exchangeLocation)) {
+            return StreamedReference.buildExcerpts(parts, samples, new StoreReducer(store, worker));
+        }
     }
 
     private static List<AnswerSampler.Sample> listSamples(List<ClientTrial> trials) {

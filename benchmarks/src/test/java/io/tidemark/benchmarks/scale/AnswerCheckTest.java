@@ -20,12 +20,14 @@ import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchResponse;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.storage.ObjectStore;
 import io.tidemark.verifier.reference.ReferenceCollection;
 import io.tidemark.verifier.reference.StreamedReference;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,13 +94,34 @@ class AnswerCheckTest {
     }
 
     @Test
+    void severalWorkersReachTheVerdictOfOne(@TempDir Path exchange) throws IOException {
+        List<CompletableFuture<TrialReport.Answers>> verdicts = new ArrayList<>();
+        try (ObjectStore store = ObjectStore.open(exchange.toString())) {
+            for (int index = 0; index < 4; index++) {
+                Shard worker = new Shard(index, 4);
+                verdicts.add(CompletableFuture.supplyAsync(
+                        () -> checkSamples(RECORDS, worker, new StoreReducer(store, worker)),
+                        task -> Thread.ofPlatform().start(task)));
+            }
+            assertThat(verdicts).map(CompletableFuture::join).containsOnly(checkSamples(RECORDS));
+        }
+    }
+
+    @Test
     void namesTheClientsOfAnIncompleteReplay() {
         assertThatThrownBy(() -> checkSamples(RECORDS.subList(1, 2))).hasMessageEndingWith("clients [1] of 2");
     }
 
     private static TrialReport.Answers checkSamples(List<CommitRecord> records) {
+        return checkSamples(records, new Shard(0, 1), StreamedReference.Reducer.SINGLE_PROCESS);
+    }
+
+    private static TrialReport.Answers checkSamples(
+            List<CommitRecord> records, Shard worker, StreamedReference.Reducer reducer) {
         return AnswerSampler.checkEachSample(
-                SAMPLES, StreamedReference.buildExcerpts(CollectionHistory.listParts(records), SAMPLES), 0);
+                SAMPLES,
+                StreamedReference.buildExcerpts(CollectionHistory.listParts(records, worker), SAMPLES, reducer),
+                0);
     }
 
     /** The probe at depth 10 returns only 5 hits. */

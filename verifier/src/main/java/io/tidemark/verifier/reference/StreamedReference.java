@@ -18,8 +18,10 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,6 +37,9 @@ public final class StreamedReference {
     /** Above 100, because this class sums a score's terms in another order than the reference. */
     private static final int LANE_DEPTH = 110;
 
+    private static final Comparator<ScoredVersion> WORST_FIRST = Comparator.comparingDouble(ScoredVersion::score)
+            .thenComparing(scored -> scored.version().document().id(), DocumentVersion.ID_ORDER.reversed());
+
     public interface VersionVisitor {
         /** The version is live in [commitTs, endTs). */
         void visitVersion(long commitTs, long endTs, Supplier<Document> document);
@@ -49,6 +54,62 @@ public final class StreamedReference {
         SearchRequest request();
 
         List<SearchResponse> pages();
+    }
+
+    /** Combines the results of the processes that each read some of the parts. */
+    public interface Reducer {
+        Reducer SINGLE_PROCESS = new Reducer() {
+            @Override
+            public <T> T reduceResults(Class<T> type, T result, BinaryOperator<T> merger) {
+                return result;
+            }
+        };
+
+        /** Every process calls this once for each {@code type}, a record that JSON can hold, and gets the merged results of all. */
+        <T> T reduceResults(Class<T> type, T result, BinaryOperator<T> merger);
+    }
+
+    /** Each use's document frequency, then each answer's document count and total length. */
+    private record Counts(List<Long> totals) {
+        Counts addCounts(Counts other) {
+            return new Counts(IntStream.range(0, totals.size())
+                    .mapToObj(i -> totals.get(i) + other.totals.get(i))
+                    .toList());
+        }
+    }
+
+    /** Each list has one element for each answer. */
+    private record Candidates(
+            List<List<ScoredVersion>> keywordBest,
+            List<List<ScoredVersion>> vectorBest,
+            List<List<Version>> arbitraryVersions,
+            List<List<Version>> hitVersions) {
+        Candidates mergeCandidates(Candidates other) {
+            return new Candidates(
+                    mergeLists(keywordBest, other.keywordBest, Candidates::selectBest),
+                    mergeLists(vectorBest, other.vectorBest, Candidates::selectBest),
+                    mergeLists(arbitraryVersions, other.arbitraryVersions, versions -> versions.limit(1)),
+                    mergeLists(hitVersions, other.hitVersions, versions -> versions));
+        }
+
+        private static Stream<ScoredVersion> selectBest(Stream<ScoredVersion> versions) {
+            return versions.sorted(WORST_FIRST.reversed()).limit(LANE_DEPTH);
+        }
+
+        private static <T> List<List<T>> mergeLists(
+                List<List<T>> first, List<List<T>> second, UnaryOperator<Stream<T>> selector) {
+            return IntStream.range(0, first.size())
+                    .mapToObj(i -> selector.apply(Stream.concat(first.get(i).stream(), second.get(i).stream()))
+                            .toList())
+                    .toList();
+        }
+
+        Stream<Version> streamVersions(int answer) {
+            return Stream.concat(
+                    Stream.concat(arbitraryVersions.get(answer).stream(), hitVersions.get(answer).stream()),
+                    Stream.concat(keywordBest.get(answer).stream(), vectorBest.get(answer).stream())
+                            .map(ScoredVersion::version));
+        }
     }
 
     private record Version(Document document, long commitTs, long endTs) {}
@@ -67,9 +128,7 @@ public final class StreamedReference {
     private record ScoredVersion(Version version, float score) {}
 
     private static final class BestVersions {
-        private final PriorityQueue<ScoredVersion> worstFirst = new PriorityQueue<>(Comparator.comparingDouble(
-                        ScoredVersion::score)
-                .thenComparing(scored -> scored.version().document().id(), DocumentVersion.ID_ORDER.reversed()));
+        private final PriorityQueue<ScoredVersion> worstFirst = new PriorityQueue<>(WORST_FIRST);
         private volatile float minScore = Float.NEGATIVE_INFINITY;
 
         /** Ignores a score of NaN. */
@@ -130,27 +189,37 @@ public final class StreamedReference {
         }
     }
 
-    /** Returns one collection for each answer, which is right only for that answer's query and snapshot. Uses all cores. */
-    public static List<ReferenceCollection> buildExcerpts(List<? extends Part> parts, List<? extends Answer> answers) {
+    /**
+     * Returns one collection for each answer, which is right only for that answer's query and snapshot. Uses all cores.
+     *
+     * @param parts this process's share of the collection
+     * @param answers the same in all processes
+     */
+    public static List<ReferenceCollection> buildExcerpts(
+            List<? extends Part> parts, List<? extends Answer> answers, Reducer reducer) {
         StreamedReference reference = new StreamedReference(answers);
-        List<QueryStatistics> statistics = reference.computeStatistics(parts);
+        List<QueryStatistics> statistics = reference.computeStatistics(
+                reducer.reduceResults(Counts.class, reference.countTerms(parts), Counts::addCounts)
+                        .totals());
         double[] idfs = statistics.stream()
                 .flatMapToDouble(counts -> Arrays.stream(counts.computeIdfs()))
                 .toArray();
         parts.parallelStream()
                 .forEach(part -> reference.readRows(part, row -> reference.scoreRow(row, statistics, idfs)));
+        Candidates candidates =
+                reducer.reduceResults(Candidates.class, reference.listCandidates(), Candidates::mergeCandidates);
         IdentityHashMap<Answer, ReferenceCollection> excerpts = new IdentityHashMap<>();
         for (int answer = 0; answer < answers.size(); answer++) {
-            excerpts.put(reference.answers.get(answer), reference.buildExcerpt(answer, statistics.get(answer)));
+            excerpts.put(
+                    reference.answers.get(answer), reference.buildExcerpt(answer, statistics.get(answer), candidates));
         }
         return answers.stream()
                 .map(answer -> Objects.requireNonNull(excerpts.get(answer)))
                 .toList();
     }
 
-    private List<QueryStatistics> computeStatistics(List<? extends Part> parts) {
+    private Counts countTerms(List<? extends Part> parts) {
         int useCount = firstUses[answers.size()];
-        // Each use's document frequency, then each answer's document count and total length.
         long[] totals = new long[useCount + 2 * answers.size()];
         parts.parallelStream().forEach(part -> {
             long[] counts = new long[totals.length];
@@ -169,13 +238,16 @@ public final class StreamedReference {
                 Arrays.setAll(totals, i -> totals[i] + counts[i]);
             }
         });
+        return new Counts(Arrays.stream(totals).boxed().toList());
+    }
+
+    private List<QueryStatistics> computeStatistics(List<Long> totals) {
+        int useCount = firstUses[answers.size()];
         return IntStream.range(0, answers.size())
                 .mapToObj(answer -> new QueryStatistics(
-                        totals[useCount + 2 * answer],
-                        (double) totals[useCount + 2 * answer + 1] / totals[useCount + 2 * answer],
-                        Arrays.stream(totals, firstUses[answer], firstUses[answer + 1])
-                                .boxed()
-                                .toList()))
+                        totals.get(useCount + 2 * answer),
+                        (double) totals.get(useCount + 2 * answer + 1) / totals.get(useCount + 2 * answer),
+                        totals.subList(firstUses[answer], firstUses[answer + 1])))
                 .toList();
     }
 
@@ -217,16 +289,26 @@ public final class StreamedReference {
         }
     }
 
-    private ReferenceCollection buildExcerpt(int answer, QueryStatistics statistics) {
+    private Candidates listCandidates() {
+        return new Candidates(
+                keywordBest.stream().map(best -> List.copyOf(best.worstFirst)).toList(),
+                vectorBest.stream().map(best -> List.copyOf(best.worstFirst)).toList(),
+                Arrays.stream(arbitraryVersions)
+                        .map(version -> Stream.ofNullable(version).toList())
+                        .toList(),
+                IntStream.range(0, answers.size())
+                        .mapToObj(answer -> streamHits(answer)
+                                .flatMap(hit -> Objects.requireNonNull(versionsByHitId.get(hit.id())).stream())
+                                .toList())
+                        .toList());
+    }
+
+    private ReferenceCollection buildExcerpt(int answer, QueryStatistics statistics, Candidates candidates) {
         Map<String, Long> claimedTimestamps = new HashMap<>();
         streamHits(answer).forEach(hit -> claimedTimestamps.put(hit.id(), hit.commitTs()));
         ReferenceCollection excerpt = new ReferenceCollection(Analyzer.STANDARD, Map.of(), statistics);
-        List<Version> versions =
-                new ArrayList<>(Stream.ofNullable(arbitraryVersions[answer]).toList());
-        keywordBest.get(answer).worstFirst.forEach(scored -> versions.add(scored.version()));
-        vectorBest.get(answer).worstFirst.forEach(scored -> versions.add(scored.version()));
-        claimedTimestamps.keySet().forEach(id -> versions.addAll(Objects.requireNonNull(versionsByHitId.get(id))));
-        versions.stream()
+        candidates
+                .streamVersions(answer)
                 .filter(version -> version.commitTs() <= snapshots[answer] && snapshots[answer] < version.endTs())
                 .distinct()
                 .forEach(version -> excerpt.applyWrite(

@@ -89,6 +89,18 @@ class HighlightOptions(TypedDict, total=False):
     snippet_length: int
 
 
+class DecayBoost(TypedDict):
+    field: str
+    origin: float
+    half_life: float
+    weight: NotRequired[float]
+
+
+class FilterBoost(TypedDict):
+    filter: Filter
+    weight: NotRequired[float]
+
+
 class SearchOptions(ScanOptions, total=False):
     fields: Sequence[str]
     search_fields: Sequence[str]
@@ -102,6 +114,10 @@ class SearchOptions(ScanOptions, total=False):
     phrases: bool
     exclusions: bool
     prefix: bool
+    typos: bool
+    synonyms: Sequence[Sequence[str]]
+    boosts: Sequence[DecayBoost | FilterBoost]
+    collapse: str
     count: bool
     facets: Sequence[str | Facet]
     facet_limit: int
@@ -190,6 +206,7 @@ class SearchResponse(Page):
     hits: list[Hit]
     window_exhausted: NotRequired[bool]
     unknown_fields: NotRequired[list[str]]
+    corrections: NotRequired[dict[str, str]]
     match_count: NotRequired[int]
     facets: NotRequired[dict[str, list[FacetCount]]]
     explain: NotRequired[Explanation]

@@ -16,6 +16,9 @@ public final class Limits {
     public static final int MAX_ARRAY_ELEMENT_COUNT = 100_000;
 
     public static final int MAX_QUERY_BYTES = 256 << 10;
+    /** In code points. */
+    public static final int MAX_CORRECTED_WORD_LENGTH = 64;
+
     public static final int MAX_QUERY_TOKEN_COUNT = 8_192;
     public static final int MAX_FILTER_DEPTH = 32;
     public static final int MAX_FILTER_VALUE_COUNT = 10_000;

@@ -186,6 +186,7 @@ public final class SearchCommand implements Callable<Integer> {
             TerminalOutput.printJson(output, convertResponse(response, request.fields()));
             return;
         }
+        TerminalOutput.printCorrections(output, response.corrections());
         TerminalOutput.printHits(output, response.hits());
         output.println();
         TerminalOutput.printAggregates(output, response);

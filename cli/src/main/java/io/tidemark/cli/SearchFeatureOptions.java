@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.client.Boost;
 import io.tidemark.client.DenseVector;
 import io.tidemark.client.Facet;
 import io.tidemark.client.HighlightOptions;
@@ -16,6 +17,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 
 /** The options of {@code tidemark search} for query conditions, aggregates and the content of hits. */
@@ -37,6 +39,29 @@ final class SearchFeatureOptions {
 
     @Option(names = "--prefix", description = "Also matches the last token as a prefix.")
     private boolean hasPrefix;
+
+    @Option(
+            names = "--typos",
+            description = "Replaces each word that no document has by the most frequent similar one.")
+    private boolean correctsTypos;
+
+    @Option(
+            names = "--synonyms",
+            paramLabel = "WORDS",
+            description = "Words that match each other, such as 2fa,mfa; repeatable.")
+    private List<String> synonymGroups = new ArrayList<>();
+
+    @Option(
+            names = "--boost",
+            paramLabel = "JSON",
+            description = "Raises scores by a filter, or by field, origin and half_life, with a weight; repeatable.")
+    private List<String> boosts = new ArrayList<>();
+
+    @Option(
+            names = "--collapse",
+            paramLabel = "FIELD",
+            description = "Shows only the best hit for each value of an attribute.")
+    private @Nullable String collapseField;
 
     @Option(names = "--count", description = "Counts the keyword matches.")
     private boolean hasCount;
@@ -102,6 +127,20 @@ final class SearchFeatureOptions {
                 .withPhrases(hasPhrases)
                 .withExclusions(hasExclusions)
                 .withPrefix(hasPrefix)
+                .withTypos(correctsTypos)
+                .withSynonyms(
+                        synonymGroups.isEmpty()
+                                ? null
+                                : synonymGroups.stream()
+                                        .map(group -> List.of(group.split(",", -1)))
+                                        .toList())
+                .withBoosts(
+                        boosts.isEmpty()
+                                ? null
+                                : boosts.stream()
+                                        .map(SearchFeatureOptions::parseBoost)
+                                        .toList())
+                .withCollapse(collapseField)
                 .withCount(hasCount)
                 .withFacets(facets)
                 .withSort(sortKeys.stream()
@@ -120,6 +159,18 @@ final class SearchFeatureOptions {
             result = result.plusFacet(new Facet(interval.getKey(), interval.getValue()));
         }
         return result;
+    }
+
+    private static Boost parseBoost(String json) {
+        try {
+            return Boost.parseBoost(Json.MAPPER
+                    .reader()
+                    .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .readTree(json));
+        } catch (JacksonException exception) {
+            throw new IllegalArgumentException(
+                    "--boost is not a valid JSON boost: " + exception.getOriginalMessage(), exception);
+        }
     }
 
     private Sort parseSortKey(String key) {

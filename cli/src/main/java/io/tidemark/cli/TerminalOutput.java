@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,11 @@ final class TerminalOutput {
     static void printUnknownFields(PrintWriter errors, List<String> fields) {
         fields.forEach(field -> errors.println("warning: no document has the attribute '"
                 + CharMatcher.javaIsoControl().replaceFrom(field, ' ') + "'"));
+    }
+
+    static void printCorrections(PrintWriter output, Map<String, String> corrections) {
+        corrections.forEach(
+                (word, correction) -> output.println("Searched for '" + correction + "' in place of '" + word + "'."));
     }
 
     static void printAggregates(PrintWriter output, SearchResponse response) {

@@ -1,7 +1,6 @@
 package io.tidemark.reader;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.AttributeSelector;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.FetchRequest;
@@ -16,6 +15,7 @@ import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.facet.FieldTypeFinder;
 import io.tidemark.index.keyword.KeywordBatch;
 import io.tidemark.index.keyword.KeywordComponent;
+import io.tidemark.index.keyword.SpellingSearch;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.vector.VectorComponent;
 import io.tidemark.index.vector.VectorQuery;
@@ -29,7 +29,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -84,6 +83,8 @@ public final class CallExecutor {
                                 call,
                                 WorkMeter.runRead(call::isAbandoned, () -> readDocuments(call, scope)),
                                 fieldTypes);
+                    } else if (request.getStatistics().hasSpelling()) {
+                        completeCall(call, countWords(call, scope), fieldTypes);
                     } else {
                         KeywordBatch batch = keywordBatches.computeIfAbsent(
                                 call.getScope(),
@@ -167,6 +168,17 @@ public final class CallExecutor {
                                 : scope.scanDocuments(call.getScope(), request.getScan()));
     }
 
+    private static ReaderResponse.Builder countWords(Call call, SnapshotScope scope) {
+        BatchScope batch = call.getScope();
+        return ReaderResponse.newBuilder()
+                .addAllWordCounts(SpellingSearch.countWords(
+                        scope.listSources(batch, KeywordComponent.INSTANCE),
+                        batch.collectionId(),
+                        batch.snapshotTs(),
+                        call.getRequest().getStatistics(),
+                        call::isAbandoned));
+    }
+
     private static Supplier<ReaderResponse.Builder> addKeywordQuery(Call call, KeywordBatch batch) {
         ReaderRequest request = call.getRequest();
         KeywordRequest keyword = request.getKeyword();
@@ -204,7 +216,7 @@ public final class CallExecutor {
                     "A fetch has " + fetch.getIdsCount() + " ids but " + fetch.getPartitionsCount() + " partitions");
         }
         StoredDocuments.Builder documents = StoredDocuments.newBuilder();
-        Set<String> attributeNames = Set.copyOf(fetch.getAttributeNamesList());
+        AttributeProjection projection = new AttributeProjection(fetch);
         long remainingBytes = fetch.getMaxBytes() > 0 ? fetch.getMaxBytes() : Long.MAX_VALUE;
         for (int i = 0; i < fetch.getIdsCount(); i++) {
             if (!batch.partitions().get(fetch.getPartitions(i))) {
@@ -216,13 +228,7 @@ public final class CallExecutor {
             StoredDocument document = scope.getSnapshot(fetch.getPartitions(i), batch)
                     .fetchDocument(batch.collectionId(), fetch.getIds(i), fetch);
             if (document != null) {
-                documents.addDocuments(
-                        fetch.getSelectsAttributes()
-                                ? document.toBuilder()
-                                        .setAttributes(AttributeSelector.selectAttributes(
-                                                document.getAttributes(), attributeNames))
-                                        .build()
-                                : document);
+                documents.addDocuments(projection.projectDocument(document));
                 remainingBytes -= document.getSerializedSize();
             }
         }

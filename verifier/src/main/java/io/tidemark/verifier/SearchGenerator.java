@@ -1,5 +1,6 @@
 package io.tidemark.verifier;
 
+import io.tidemark.client.Boost;
 import io.tidemark.client.Facet;
 import io.tidemark.client.Filter;
 import io.tidemark.client.HighlightOptions;
@@ -10,6 +11,7 @@ import io.tidemark.client.SearchRequest;
 import io.tidemark.client.Sort;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -28,6 +30,12 @@ record SearchGenerator(RandomValues values) {
             List.of("priority", "updated", "status", "tags", "mixed", "amount", "sparse", "missing");
     private static final List<Object> STRING_BOUNDS =
             List.of("", "1", "a".repeat(64), "a".repeat(70) + "b", "a".repeat(71), "b", "open", "tag-2", "ｚ");
+    private static final List<List<String>> SYNONYMS = List.of(
+            List.of("w1", "W7", "absent"),
+            List.of("w2", "w1"),
+            List.of("w4", "refunds", "Café"),
+            List.of("wifi", "w5", "卡"),
+            List.of("sim", "환불", "w8"));
     private static final List<Number> INTERVALS = List.of(1L, 7L, 100L, 0.1, 2.5, Long.MAX_VALUE);
     private static final List<Filter> FILTERS = List.of(
             new Filter.Equal("status", "open"),
@@ -47,7 +55,9 @@ record SearchGenerator(RandomValues values) {
 
     SearchRequest generateSearch() {
         boolean usesFeatures = values.drawChance(0.5);
-        SearchRequest request = SearchRequest.of(generateQuery(usesFeatures))
+        boolean hasTypos = usesFeatures && values.drawChance(0.25);
+        String query = generateQuery(usesFeatures);
+        SearchRequest request = SearchRequest.of(hasTypos ? misspellQuery(query) : query)
                 .withMode(values.drawChance(0.4) ? SearchMode.HYBRID : values.pickElement(List.of(SearchMode.values())))
                 .withVector(values.pickVector())
                 .withLimit(values.pickElement(List.of(3, 10, 10, 30)))
@@ -56,8 +66,12 @@ record SearchGenerator(RandomValues values) {
         if (!usesFeatures) {
             return addSearchFields(addWeights(request));
         }
-        SearchRequest ranked = request.mode() == SearchMode.VECTOR ? request : addKeywordFeatures(request);
-        return addSearchFields(addWeights(ranked))
+        SearchRequest ranked = request.mode() == SearchMode.VECTOR
+                ? request
+                : addKeywordFeatures(request)
+                        .withTypos(hasTypos)
+                        .withSynonyms(values.drawChance(0.2) ? values.pickSubset(SYNONYMS) : null);
+        return addSearchFields(addWeights(addReranking(ranked)))
                 .withFields(generateFields())
                 .withExplain(values.drawChance(0.25))
                 .withHighlight(
@@ -108,6 +122,44 @@ record SearchGenerator(RandomValues values) {
             }
         }
         return result;
+    }
+
+    private SearchRequest addReranking(SearchRequest request) {
+        boolean hasBoosts = request.sort() == null && values.drawChance(0.15);
+        SearchRequest reranked = request.withCollapse(values.drawChance(0.15) ? values.pickElement(ATTRIBUTES) : null)
+                .withBoosts(
+                        hasBoosts
+                                ? Stream.generate(this::generateBoost)
+                                        .limit(values.drawInteger(1, 4))
+                                        .toList()
+                                : null);
+        return reranked.equals(request) ? request : reranked.withRankWindow(values.pickElement(List.of(4, 30, 100)));
+    }
+
+    private Boost generateBoost() {
+        return values.drawChance(0.5)
+                ? new Boost.Conditional(generateFilter(), values.pickElement(WEIGHTS))
+                : new Boost.Decay(
+                        values.pickElement(List.of("priority", "updated", "amount", "mixed", "missing")),
+                        values.drawInteger(-5, 100),
+                        values.pickElement(INTERVALS).doubleValue(),
+                        values.pickElement(WEIGHTS));
+    }
+
+    /** Deletes, inserts, replaces or swaps about one in eight code points. */
+    private String misspellQuery(String query) {
+        List<String> characters =
+                query.codePoints().mapToObj(Character::toString).collect(Collectors.toCollection(ArrayList::new));
+        for (int index = 0; index < characters.size(); index++) {
+            switch (values.drawInteger(0, 32)) {
+                case 0 -> characters.set(index, "");
+                case 1 -> characters.set(index, characters.get(index) + "e");
+                case 2 -> characters.set(index, "x");
+                case 3 -> Collections.swap(characters, index, Math.max(0, index - 1));
+                default -> {}
+            }
+        }
+        return String.join("", characters);
     }
 
     private Sort generateSort() {

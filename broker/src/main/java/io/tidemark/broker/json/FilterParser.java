@@ -23,12 +23,17 @@ public final class FilterParser {
     private int valueCount;
     private int conditionCount;
 
-    private FilterParser(JsonInput input) {
+    /** The filters that one instance reads share its limits. */
+    public FilterParser(JsonInput input) {
         this.input = input;
     }
 
     public static Filter parseFilter(JsonInput input) {
-        return new FilterParser(input).readCondition(1);
+        return new FilterParser(input).readFilter();
+    }
+
+    public Filter readFilter() {
+        return readCondition(1);
     }
 
     /** Reads a string, number or boolean; {@code expected} describes the alternatives for a refusal. */

@@ -2,10 +2,12 @@ package io.tidemark.broker.query;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.AnalyzerKind;
+import io.tidemark.api.proto.SpellingRequest;
 import io.tidemark.api.proto.TextConditions;
 import io.tidemark.api.proto.TextConditions.Match;
 import io.tidemark.text.TermMatcher;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,11 @@ public record ParsedQuery(
                         || conditions.getRequiredPhrasesCount() + conditions.getExcludedPhrasesCount() > 0);
     }
 
+    /** Returns true if every document that satisfies the conditions matches in the keyword lane. */
+    public boolean requiresKeywordMatch() {
+        return conditions != null && (conditions.getMatch() != Match.ANY || conditions.getRequiredPhrasesCount() > 0);
+    }
+
     public boolean hasPrefix() {
         return conditions != null && !conditions.getPrefix().isEmpty();
     }
@@ -55,6 +62,16 @@ public record ParsedQuery(
     /** Returns this query in the tokens that {@code target} indexes. */
     public ParsedQuery applyAnalyzer(AnalyzerKind target) {
         return target == analyzer ? this : QueryParser.parseQuery(text, syntax, target);
+    }
+
+    /** Returns the distinct words that {@code typos} may replace, in query order. Their indexes refer to {@link #terms}. */
+    public List<SpellingRequest.Word> listCorrectableWords() {
+        return QueryParser.listCorrectableWords(text, syntax, Objects.requireNonNull(analyzer));
+    }
+
+    /** @param corrections the terms that replace results of {@link #listCorrectableWords} */
+    public ParsedQuery applyCorrections(Map<ByteString, ByteString> corrections) {
+        return QueryParser.parseCorrectedQuery(text, syntax, Objects.requireNonNull(analyzer), corrections);
     }
 
     TermMatcher createTermMatcher() {

@@ -7,19 +7,25 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.AnalyzerKind;
+import io.tidemark.api.proto.SpellingRequest;
 import io.tidemark.api.proto.TextConditions;
 import io.tidemark.api.proto.TextConditions.Phrase;
 import io.tidemark.text.Analyzer;
 import io.tidemark.text.KanaVoicing;
 import io.tidemark.text.PhraseUnits;
 import io.tidemark.text.TokenRole;
+import io.tidemark.text.Typos;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,13 +61,22 @@ public final class QueryParser {
     /** The last word before stemming; empty if it is quoted or excluded. */
     private ByteString lastOrdinaryWord = ByteString.EMPTY;
 
+    /** The terms that replace ordinary words, by the word before stemming. */
+    private final Map<ByteString, ByteString> corrections;
+
+    /** The occurrences of words that are neither quoted nor excluded. Empty without typos and synonyms. */
+    private final List<OrdinaryWord> ordinaryWords = new ArrayList<>();
+
+    private record OrdinaryWord(int index, ByteString unstemmed) {}
+
     private enum PieceKind {
         ORDINARY,
         QUOTED,
         EXCLUDED
     }
 
-    private QueryParser(QuerySyntax syntax, AnalyzerKind analyzer) {
+    private QueryParser(QuerySyntax syntax, AnalyzerKind analyzer, Map<ByteString, ByteString> corrections) {
+        this.corrections = corrections;
         this.syntax = syntax;
         this.analyzer = analyzer;
         this.terms = new QueryTerms(analyzer);
@@ -70,12 +85,48 @@ public final class QueryParser {
 
     /** Throws {@code invalid_request} if {@code text} has too many distinct words. */
     static ParsedQuery parseQuery(ByteString text, QuerySyntax syntax, AnalyzerKind analyzer) {
-        QueryParser parser = new QueryParser(syntax, analyzer);
+        QueryParser parser = new QueryParser(syntax, analyzer, Map.of());
         if (!syntax.equals(QuerySyntax.PLAIN)) {
             return parser.parseConditions(text);
         }
         parser.addTokens(text, PieceKind.ORDINARY);
         return parser.createQuery(text, text, parser.terms.finishTerms(), null);
+    }
+
+    static ParsedQuery parseCorrectedQuery(
+            ByteString text, QuerySyntax syntax, AnalyzerKind analyzer, Map<ByteString, ByteString> corrections) {
+        return new QueryParser(syntax, analyzer, corrections).parseConditions(text);
+    }
+
+    /** Returns the distinct words that {@code typos} may replace, in query order. Their indexes refer to the query's terms. */
+    static List<SpellingRequest.Word> listCorrectableWords(ByteString text, QuerySyntax syntax, AnalyzerKind analyzer) {
+        QueryParser parser = new QueryParser(syntax, analyzer, Map.of());
+        boolean hasPrefix = parser.parseConditions(text).hasPrefix();
+        Map<String, Set<Integer>> termIndexesByWord = new LinkedHashMap<>();
+        for (OrdinaryWord word : parser.ordinaryWords) {
+            if (Typos.isCorrectable(analyzer, word.unstemmed().toStringUtf8())) {
+                termIndexesByWord
+                        .computeIfAbsent(word.unstemmed().toStringUtf8(), _ -> new LinkedHashSet<>())
+                        .addAll(parser.terms.createClause(word.index()).getTermIndexesList());
+            }
+        }
+        return termIndexesByWord.entrySet().stream()
+                .map(entry -> SpellingRequest.Word.newBuilder()
+                        .setText(ByteString.copyFromUtf8(entry.getKey()))
+                        .addAllTermIndexes(entry.getValue())
+                        .setIsPrefix(hasPrefix && entry.getKey().equals(parser.lastOrdinaryWord.toStringUtf8()))
+                        .build())
+                .toList();
+    }
+
+    /** Returns the text to embed. With corrections, that is its standard tokens, each replaced by its correction. */
+    private ByteString getEmbeddedText() {
+        ByteString text = ByteString.copyFromUtf8(embeddedText.toString());
+        return corrections.isEmpty()
+                ? text
+                : ByteString.copyFromUtf8(Analyzer.listTokens(AnalyzerKind.STANDARD, text).stream()
+                        .map(token -> corrections.getOrDefault(token, token).toStringUtf8())
+                        .collect(Collectors.joining(" ")));
     }
 
     /** A query without terms has no hits, although the embedding's standard analyzer finds a token in a sign such as ™. */
@@ -88,6 +139,10 @@ public final class QueryParser {
     private ParsedQuery parseConditions(ByteString utf8) {
         String text = utf8.toStringUtf8();
         splitText(text);
+        if (!syntax.synonyms().isEmpty()) {
+            Synonyms synonyms = new Synonyms(syntax.synonyms(), analyzer);
+            ordinaryWords.forEach(word -> terms.addSynonyms(word.index(), synonyms));
+        }
         boolean hasPrefix = syntax.hasPrefix()
                 && !lastOrdinaryWord.isEmpty()
                 && !WHITESPACE.matches(text.charAt(text.length() - 1));
@@ -120,7 +175,7 @@ public final class QueryParser {
         boolean hasConditions = !conditions.build().equals(TextConditions.getDefaultInstance());
         return createQuery(
                 utf8,
-                ByteString.copyFromUtf8(embeddedText.toString()),
+                getEmbeddedText(),
                 scoringTerms,
                 hasConditions ? conditions.setAnalyzer(analyzer).build() : null);
     }
@@ -173,6 +228,12 @@ public final class QueryParser {
             ByteString token = role == TokenRole.WORD ? stemWord(unstemmed) : Analyzer.stemToken(analyzer, unstemmed);
             if (role == TokenRole.WORD) {
                 lastOrdinaryWord = kind == PieceKind.ORDINARY ? unstemmed : ByteString.EMPTY;
+            }
+            if (kind == PieceKind.ORDINARY
+                    && role == TokenRole.WORD
+                    && (syntax.correctsTypos() || !syntax.synonyms().isEmpty())) {
+                ordinaryWords.add(new OrdinaryWord(terms.countWords(), unstemmed));
+                token = corrections.getOrDefault(unstemmed, token);
             }
             if (kind != PieceKind.EXCLUDED && role == TokenRole.WORD) {
                 terms.addWord(token, start, end);

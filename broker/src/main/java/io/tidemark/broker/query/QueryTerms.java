@@ -88,6 +88,19 @@ final class QueryTerms {
         words.getLast().spellings().add(token);
     }
 
+    /** Adds the synonyms of one occurrence of a word, and those of its variants, as variants that cover it. */
+    void addSynonyms(int wordIndex, Synonyms synonyms) {
+        List<ByteString> spellings = words.get(wordIndex).spellings();
+        for (ByteString spelling : List.copyOf(spellings)) {
+            for (ByteString synonym : synonyms.getSynonyms(spelling)) {
+                if (!synonym.equals(spelling)) {
+                    variants.add(synonym);
+                    spellings.add(synonym);
+                }
+            }
+        }
+    }
+
     /** Returns the distinct words in query order, then a bounded number of other variants in byte order. */
     List<ByteString> finishTerms() {
         if (termIndexes.countTokens() <= MAX_SHORT_QUERY_WORD_COUNT) {

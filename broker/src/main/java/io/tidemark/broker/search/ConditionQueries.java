@@ -36,9 +36,8 @@ record ConditionQueries(
 
     /** Returns true if the keyword window holds every document that qualifies. */
     boolean isKeywordRankingComplete() {
-        boolean requiresKeywordMatch =
-                getConditions().getMatch() != Match.ANY || getConditions().getRequiredPhrasesCount() > 0;
-        return requiresKeywordMatch && keywordRanking.hits().size() < request.rankWindow();
+        return request.parsedQuery().requiresKeywordMatch()
+                && keywordRanking.hits().size() < request.rankWindow();
     }
 
     @Override

@@ -11,7 +11,7 @@ import io.tidemark.broker.snapshot.SnapshotRequest;
  *
  * @param expiresTs the cluster timestamp, less all skips, after which the cursor is refused
  * @param offset the number of hits on earlier pages
- * @param fusedDigest identifies the fused list; hybrid mode only
+ * @param fusedDigest identifies the fused list, or the earlier hits of a reranked search
  * @param statistics the keyword lane's, or empty. Counting them again would cost a reader time for every document that
  *     has changed since the snapshot.
  * @param lastHit the last hit of the previous page; single-lane modes only
@@ -54,6 +54,16 @@ record Cursor(
                     ErrorCode.INVALID_REQUEST,
                     "'cursor' belongs to a different search or scan; repeat the first request unchanged and add"
                             + " 'cursor'");
+        }
+    }
+
+    /** Throws {@code unavailable} unless {@code digest} identifies the ranking that the previous page had. */
+    void checkRanking(long digest) {
+        if (digest != fusedDigest) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "The replicas ranked snapshot " + snapshotTs
+                            + " differently than for page one; retry this page, or start a new search");
         }
     }
 

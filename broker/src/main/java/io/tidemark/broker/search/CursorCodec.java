@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 
 /** Signs cursors with the cluster's key, so that any broker can continue one and no client can alter one. */
 final class CursorCodec {
@@ -76,6 +77,14 @@ final class CursorCodec {
                     .putBoolean(syntax.hasExclusions())
                     .putBoolean(syntax.hasPrefix());
         }
+        if (syntax.correctsTypos()) {
+            hasher.putChar('t');
+        }
+        for (List<String> group : syntax.synonyms()) {
+            hasher.putChar('y').putInt(group.size());
+            group.forEach(word -> hasher.putInt(word.length()).putUnencodedChars(word));
+        }
+        request.reranking().putOptions(hasher);
         for (String name : request.searchFields()) {
             hasher.putChar('f').putInt(name.length()).putUnencodedChars(name);
         }

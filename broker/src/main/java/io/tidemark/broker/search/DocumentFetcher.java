@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TextFields;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.FetchRequest;
+import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.StoredDocument;
@@ -24,7 +25,12 @@ import java.util.function.ToLongBiFunction;
  * @param searchedFieldMask readers send no other text field, whatever {@code fields} selects
  * @param includesDeleted if true, a deleted id with a version counts as a live document
  */
-record DocumentFetcher(SnapshotRead read, FieldSelection fields, int searchedFieldMask, boolean includesDeleted) {
+record DocumentFetcher(
+        SnapshotRead read,
+        FieldSelection fields,
+        int searchedFieldMask,
+        boolean includesDeleted,
+        List<Filter> testedFilters) {
     /** The objects of a stored document, without the contents of its fields. */
     static final long DOCUMENT_OVERHEAD_BYTES = 192;
 
@@ -46,7 +52,7 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields, int searchedFie
     private record PendingBatch(PendingQuery query, List<ByteString> ids, int partitionCount) {}
 
     DocumentFetcher(SnapshotRead read, FieldSelection fields, int searchedFieldMask) {
-        this(read, fields, searchedFieldMask, /* includesDeleted= */ false);
+        this(read, fields, searchedFieldMask, /* includesDeleted= */ false, List.of());
     }
 
     /** Returns the live documents among the distinct {@code ids}, in that order. */
@@ -135,6 +141,7 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields, int searchedFie
         FetchRequest.Builder request = FetchRequest.newBuilder()
                 .setMaxBytes(maxBytes)
                 .setIncludesDeleted(includesDeleted)
+                .addAllTestedFilters(testedFilters)
                 .setOmitsText(!fields.hasAllText() && textFieldMask == 0)
                 .setTextFieldMask(textFieldMask)
                 .setOmitsVector(!fields.hasVector());

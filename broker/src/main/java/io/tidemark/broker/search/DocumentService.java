@@ -73,7 +73,7 @@ public final class DocumentService {
                 snapshot,
                 deadline,
                 read -> new DocumentFetcher(
-                        read, FieldSelection.ALL, TextFields.ALL_FIELDS, /* includesDeleted= */ true),
+                        read, FieldSelection.ALL, TextFields.ALL_FIELDS, /* includesDeleted= */ true, List.of()),
                 visitor);
     }
 

@@ -15,9 +15,9 @@ import java.util.Map;
 /**
  * Checks the attribute names and operand types of a search against the documents that are live at its snapshot.
  *
- * @param probes one for each field of the filter, the sort and the facets, in that order
+ * @param probes one for each field of the filter, the sort, the facets and collapse, in that order, and then for each of the boosts
  */
-record FieldCheck(List<FieldProbe> probes) {
+record FieldCheck(List<FieldProbe> probes, int firstBoostIndex) {
     static FieldCheck fromRequest(SearchRequest request) {
         Map<String, Integer> operandTypes = new LinkedHashMap<>();
         if (request.filter() != null) {
@@ -29,12 +29,27 @@ record FieldCheck(List<FieldProbe> probes) {
         for (String field : request.response().aggregation().facetFields()) {
             operandTypes.putIfAbsent(field, AttributeTypes.NONE);
         }
+        if (request.reranking().collapseField() != null) {
+            operandTypes.putIfAbsent(request.reranking().collapseField(), AttributeTypes.NONE);
+        }
         List<FieldProbe> probes = new ArrayList<>(operandTypes.size());
+        addProbes(operandTypes, probes);
+        for (Boost boost : request.reranking().boosts()) {
+            Map<String, Integer> boostTypes = new LinkedHashMap<>();
+            switch (boost) {
+                case Boost.Decay decay -> boostTypes.put(decay.field(), AttributeTypes.NUMBER);
+                case Boost.Conditional conditional -> addOperandTypes(conditional.filter(), boostTypes);
+            }
+            addProbes(boostTypes, probes);
+        }
+        return new FieldCheck(probes, operandTypes.size());
+    }
+
+    private static void addProbes(Map<String, Integer> operandTypes, List<FieldProbe> probes) {
         operandTypes.forEach((field, types) -> probes.add(FieldProbe.newBuilder()
                 .setField(field)
                 .setExpectedTypes(types == AttributeTypes.NONE ? AttributeTypes.ALL : types)
                 .build()));
-        return new FieldCheck(probes);
     }
 
     /**
@@ -55,14 +70,17 @@ record FieldCheck(List<FieldProbe> probes) {
             } else if ((types & probe.getExpectedTypes()) == 0) {
                 throw new TidemarkException(
                         ErrorCode.INVALID_REQUEST,
-                        "'filter' compares field '" + probe.getField() + "' with type "
+                        (index < firstBoostIndex ? "'filter'" : "'boosts'") + " compares field '" + probe.getField()
+                                + "' with type "
                                 + AttributeTypes.formatTypes(probe.getExpectedTypes())
                                 + ", which it has in no document at snapshot_ts " + snapshotTs + "; it has type "
                                 + AttributeTypes.formatTypes(types)
                                 + ", so change the operand or rewrite the documents");
             }
         }
-        return unknownFields;
+        return firstBoostIndex == probes.size()
+                ? unknownFields
+                : unknownFields.stream().distinct().toList();
     }
 
     private static void addOperandTypes(Filter filter, Map<String, Integer> operandTypes) {

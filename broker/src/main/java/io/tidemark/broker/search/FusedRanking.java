@@ -16,7 +16,7 @@ import java.util.Objects;
  * lanes rank has the keyword lane's.
  */
 final class FusedRanking extends AbstractList<RankedHit> {
-    private static final double RANK_CONSTANT = 60;
+    static final double RANK_CONSTANT = 60;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final LaneHit[] hits;

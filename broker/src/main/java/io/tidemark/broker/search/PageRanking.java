@@ -73,11 +73,8 @@ record PageRanking(
         FusedRanking fused = ranking.fusedHits;
         Statistics statistics = ranking.keywordRanking.statistics();
         long digest = fused.computeDigest();
-        if (position.offset() > 0 && digest != position.fusedDigest()) {
-            throw new TidemarkException(
-                    ErrorCode.UNAVAILABLE,
-                    "The replicas ranked snapshot " + position.snapshotTs()
-                            + " differently than for page one; retry this page, or start a new search");
+        if (position.offset() > 0) {
+            position.checkRanking(digest);
         }
         int start = Math.toIntExact(position.offset());
         int end = Math.min(fused.size(), start + request.limit());
@@ -96,7 +93,7 @@ record PageRanking(
     }
 
     /** Equal keys are adjacent, and {@code hits} extends past the page, so this finds each hit whose position is unknown. */
-    private static void checkSortKeys(List<LaneHit> hits) {
+    static void checkSortKeys(List<LaneHit> hits) {
         for (int index = 1; index < hits.size(); index++) {
             LaneHit previous = hits.get(index - 1);
             LaneHit hit = hits.get(index);

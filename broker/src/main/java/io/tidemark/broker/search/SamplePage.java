@@ -7,6 +7,7 @@ import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.query.merge.LaneHit;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Fuses synthetic rankings into a page with a signed cursor, to warm up that code without a reader. */
@@ -40,6 +41,7 @@ public final class SamplePage {
                 List.of(),
                 Aggregation.Counts.NONE,
                 List.of(),
+                Map.of(),
                 null,
                 new CursorCodec(request.query()).encodeCursor(cursor),
                 false);

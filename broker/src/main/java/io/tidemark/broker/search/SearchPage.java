@@ -1,5 +1,6 @@
 package io.tidemark.broker.search;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
 import java.util.List;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param documents parallel to {@code hits}
  * @param annotations parallel to {@code hits}, or empty without highlight and explain
- * @param unknownFields the fields of the filter, the sort and the facets that no live document has
+ * @param unknownFields the attributes that the search names and no live document has
+ * @param corrections the term that replaced each misspelled word
  */
 public record SearchPage(
         long snapshotTs,
@@ -22,6 +24,7 @@ public record SearchPage(
         List<HitAnnotation> annotations,
         Aggregation.Counts counts,
         List<String> unknownFields,
+        Map<ByteString, ByteString> corrections,
         @Nullable Explanation explanation,
         @Nullable String nextCursor,
         boolean isWindowExhausted) {

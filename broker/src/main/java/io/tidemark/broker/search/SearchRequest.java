@@ -13,6 +13,7 @@ import io.tidemark.broker.query.ParsedQuery;
 import io.tidemark.broker.query.QuerySyntax;
 import io.tidemark.broker.snapshot.SnapshotRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public record SearchRequest(
         SearchMode mode,
         @Nullable Filter filter,
         @Nullable Sort sort,
+        Reranking reranking,
         LaneWeights weights,
         int limit,
         int rankWindow,
@@ -59,7 +61,7 @@ public record SearchRequest(
 
     /**
      * Checks this search against the collection's settings, and returns it in the collection's tokens. A listing, which has
-     * neither terms nor a vector to rank by, becomes a keyword search, so that no rank window ends it.
+     * neither terms nor a vector to rank by, becomes a keyword search, so that no rank window ends it. It loses its boosts, because its scores are 0.
      */
     public SearchRequest bindCollection(Collection collection) {
         ParsedQuery boundQuery = parsedQuery.applyAnalyzer(collection.getAnalyzer());
@@ -91,6 +93,37 @@ public record SearchRequest(
                 boundMode,
                 filter,
                 sort,
+                isListing ? new Reranking(List.of(), reranking.collapseField()) : reranking,
+                weights,
+                limit,
+                rankWindow,
+                exact,
+                response,
+                snapshot,
+                timeoutMs,
+                cursorTtlMs,
+                cursor);
+    }
+
+    SearchRequest withFilter(@Nullable Filter newFilter) {
+        return copyWith(parsedQuery, newFilter);
+    }
+
+    SearchRequest applyCorrections(Map<ByteString, ByteString> corrections) {
+        return copyWith(parsedQuery.applyCorrections(corrections), filter);
+    }
+
+    private SearchRequest copyWith(ParsedQuery newQuery, @Nullable Filter newFilter) {
+        return new SearchRequest(
+                newQuery,
+                syntax,
+                searchFields,
+                textFieldMask,
+                vector,
+                mode,
+                newFilter,
+                sort,
+                reranking,
                 weights,
                 limit,
                 rankWindow,

@@ -1,6 +1,7 @@
 package io.tidemark.broker.search;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
@@ -12,6 +13,7 @@ import io.tidemark.broker.snapshot.FreshnessProof;
 import io.tidemark.query.Deadline;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Answers the pages of a search, and decides how long its cursors live. */
@@ -78,7 +80,11 @@ public final class SearchService {
             Reservation memory,
             StageTimer timer) {
         timer.finishStage("snapshot");
-        SearchRequest request = read.bindRequest(unboundRequest);
+        SearchRequest typed = read.bindRequest(unboundRequest);
+        Map<ByteString, ByteString> corrections =
+                typed.syntax().correctsTypos() ? new TypoCorrector(read, typed).findCorrections() : Map.of();
+        SearchRequest request =
+                corrections.isEmpty() ? typed : read.parseQuery(typed, () -> typed.applyCorrections(corrections));
         ResponseOptions options = request.response();
         PageRanking ranking = rankPage(read, request, position, memory);
         timer.finishStage("rank");
@@ -102,6 +108,7 @@ public final class SearchService {
                 annotations,
                 ranking.counts(),
                 ranking.unknownFields(),
+                corrections,
                 options.explains() ? new SearchPage.Explanation(statistics, timer.getStageNanos()) : null,
                 ranking.next() == null ? null : codec.encodeCursor(ranking.next()),
                 ranking.isWindowExhausted());
@@ -111,7 +118,9 @@ public final class SearchService {
         long queryBytes = SearchSizes.estimateQueryBytes(request);
         long workingBytes = SearchSizes.estimateWorkingBytes(request);
         memory.reserveBytes(queryBytes + workingBytes, queryBytes, read.getDeadline());
-        PageRanking ranking = PageRanking.rankPage(read, request, position);
+        PageRanking ranking = request.reranking().isEmpty()
+                ? PageRanking.rankPage(read, request, position)
+                : new RerankedList(read, request, position, memory).rankPage();
         long missingBytes = SearchSizes.estimateRankingBytes(ranking) - workingBytes;
         if (missingBytes > 0) {
             read.reserveResponseBytes(memory, missingBytes, missingBytes);
@@ -122,7 +131,7 @@ public final class SearchService {
         return ranking;
     }
 
-    private static void checkDocuments(List<RankedHit> hits, List<StoredDocument> documents, long snapshotTs) {
+    static void checkDocuments(List<RankedHit> hits, List<StoredDocument> documents, long snapshotTs) {
         for (int i = 0; i < hits.size(); i++) {
             RankedHit hit = hits.get(i);
             if (i >= documents.size()

@@ -153,8 +153,16 @@ final class SnapshotRead implements AutoCloseable {
     }
 
     SearchRequest bindRequest(SearchRequest request) {
-        return LargeRequestParser.parseText(
-                collection.getName(), request.query().size(), deadline, () -> request.bindCollection(collection));
+        return parseQuery(request, () -> request.bindCollection(collection));
+    }
+
+    /** Runs {@code parser}, which analyzes the query and the synonyms of {@code request}, on a thread that suits their size. */
+    <T> T parseQuery(SearchRequest request, Supplier<T> parser) {
+        int size = request.query().size();
+        for (List<String> group : request.syntax().synonyms()) {
+            size += group.stream().mapToInt(String::length).sum();
+        }
+        return LargeRequestParser.parseText(collection.getName(), size, deadline, parser);
     }
 
     /** Blocks until the queries so far may have responses of any size. */

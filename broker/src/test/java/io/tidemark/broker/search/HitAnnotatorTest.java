@@ -66,6 +66,7 @@ class HitAnnotatorTest {
                 SearchMode.KEYWORD,
                 null,
                 null,
+                Reranking.NONE,
                 LaneWeights.EQUAL,
                 1,
                 1,

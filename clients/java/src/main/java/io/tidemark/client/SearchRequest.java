@@ -37,13 +37,19 @@ public record SearchRequest(
         @Nullable List<String> fields,
         @Nullable HighlightOptions highlight,
         @JsonInclude(NON_DEFAULT) boolean explain,
-        @Nullable List<String> searchFields) {
+        @Nullable List<String> searchFields,
+        @JsonInclude(NON_DEFAULT) boolean typos,
+        @Nullable List<List<String>> synonyms,
+        @Nullable List<Boost> boosts,
+        @Nullable String collapse) {
     public static final int DEFAULT_LIMIT = 10;
 
     public SearchRequest {
         facets = facets == null ? null : List.copyOf(facets);
         fields = fields == null ? null : List.copyOf(fields);
         searchFields = searchFields == null ? null : List.copyOf(searchFields);
+        synonyms = synonyms == null ? null : synonyms.stream().map(List::copyOf).toList();
+        boosts = boosts == null ? null : List.copyOf(boosts);
     }
 
     public SearchRequest(
@@ -83,6 +89,10 @@ public record SearchRequest(
                 null,
                 null,
                 false,
+                null,
+                false,
+                null,
+                null,
                 null);
     }
 
@@ -207,6 +217,25 @@ public record SearchRequest(
         return copyWith(copy -> copy.searchFields = searchFields);
     }
 
+    /** Replaces each word that no document has by the most frequent similar one. */
+    public SearchRequest withTypos(boolean typos) {
+        return copyWith(copy -> copy.typos = typos);
+    }
+
+    /** A query word also matches the other words of its groups. */
+    public SearchRequest withSynonyms(@Nullable List<List<String>> synonyms) {
+        return copyWith(copy -> copy.synonyms = synonyms);
+    }
+
+    public SearchRequest withBoosts(@Nullable List<Boost> boosts) {
+        return copyWith(copy -> copy.boosts = boosts);
+    }
+
+    /** Returns only the best hit for each value of this attribute. */
+    public SearchRequest withCollapse(@Nullable String collapse) {
+        return copyWith(copy -> copy.collapse = collapse);
+    }
+
     private SearchRequest copyWith(Consumer<MutableCopy> change) {
         MutableCopy copy = new MutableCopy();
         change.accept(copy);
@@ -235,7 +264,11 @@ public record SearchRequest(
                 copy.fields,
                 copy.highlight,
                 copy.explain,
-                copy.searchFields);
+                copy.searchFields,
+                copy.typos,
+                copy.synonyms,
+                copy.boosts,
+                copy.collapse);
     }
 
     private final class MutableCopy {
@@ -299,5 +332,16 @@ public record SearchRequest(
 
         @Nullable
         List<String> searchFields = searchFields();
+
+        boolean typos = typos();
+
+        @Nullable
+        List<List<String>> synonyms = synonyms();
+
+        @Nullable
+        List<Boost> boosts = boosts();
+
+        @Nullable
+        String collapse = collapse();
     }
 }

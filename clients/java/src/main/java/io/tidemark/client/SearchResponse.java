@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nextCursor null on the last page
  * @param windowExhausted whether this is the last page although more documents match than the ranking covers
- * @param unknownFields the fields of the filter, the sort and the facets that no document has at the snapshot
+ * @param unknownFields the attributes that the search names and no document has at the snapshot
+ * @param corrections the replacement of each word that {@code typos} corrected
  */
 public record SearchResponse(
         long snapshotTs,
@@ -22,10 +24,36 @@ public record SearchResponse(
         @Nullable Long matchCount,
         @Nullable Map<String, List<FacetCount>> facets,
         @Nullable Explanation explain,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unknownFields) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unknownFields,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> corrections) {
 
+    @JsonCreator
     public SearchResponse {
         unknownFields = Objects.requireNonNullElse(unknownFields, List.of());
+        corrections = Objects.requireNonNullElse(corrections, Map.of());
+    }
+
+    public SearchResponse(
+            long snapshotTs,
+            long manifestVersion,
+            @Nullable String nextCursor,
+            List<Hit> hits,
+            boolean windowExhausted,
+            @Nullable Long matchCount,
+            @Nullable Map<String, List<FacetCount>> facets,
+            @Nullable Explanation explain,
+            List<String> unknownFields) {
+        this(
+                snapshotTs,
+                manifestVersion,
+                nextCursor,
+                hits,
+                windowExhausted,
+                matchCount,
+                facets,
+                explain,
+                unknownFields,
+                Map.of());
     }
 
     public SearchResponse(

@@ -111,6 +111,9 @@ class OpenApiTest {
                  'timeout_ms': 30000}""").get("commit_ts").asLong();
         callSearches(commitTs);
         callOperation("search", "a", """
+                {'query': 'ketle', 'mode': 'keyword', 'typos': true, 'synonyms': [['kettle', 'pot']], 'collapse': 'tags',
+                 'boosts': [{'field': 'n', 'origin': 1, 'half_life': 2, 'weight': 1}], 'min_ts': %d}""".formatted(commitTs));
+        callOperation("search", "a", """
  {'match': 'filter', 'filter': {'and': [{'field': 'n', 'exists': true}, {'field': 'n', 'gt': 0.5}, {'field': 'tags', 'gte': 'a'}]},
   'sort': [{'field': 'open'}, {'field': 'n'}], 'facets': [{'field': 'n', 'interval': 0.3}]}""");
         callOperation(

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 /** Adds up serialized facets, parsing one at a time. */
 public final class FacetMerger {
     /** Replaces a hash table, because users can choose values with one hash code. */
-    private static final Comparator<Value> VALUE_ORDER = Comparator.comparing(Value::getKindCase)
+    public static final Comparator<Value> VALUE_ORDER = Comparator.comparing(Value::getKindCase)
             .thenComparing(Value::getStringValue)
             .thenComparingLong(Value::getIntegerValue)
             .thenComparingDouble(Value::getDecimalValue)

@@ -31,6 +31,7 @@ public final class ResultMerger {
                 return part;
             }
             addFieldTypes(part, merged);
+            addWordCounts(part, merged);
         }
         ReaderResponse first = parts.getFirst();
         if (first.hasStatistics()) {
@@ -65,6 +66,15 @@ public final class ResultMerger {
                 merged.addFieldTypes(0);
             }
             merged.setFieldTypes(index, merged.getFieldTypes(index) | part.getFieldTypes(index));
+        }
+    }
+
+    private static void addWordCounts(ReaderResponse part, ReaderResponse.Builder merged) {
+        for (int index = 0; index < part.getWordCountsCount(); index++) {
+            if (index == merged.getWordCountsCount()) {
+                merged.addWordCountsBuilder();
+            }
+            merged.getWordCountsBuilder(index).mergeFrom(part.getWordCounts(index));
         }
     }
 

@@ -14,7 +14,8 @@ public record Exchange<Q, R>(
         long receivedNanos,
         @Nullable R response,
         @Nullable ApiError error) {
-    private static final Pattern TYPE_REFUSAL = Pattern.compile("^'filter' compares .* at snapshot_ts (\\d+);");
+    private static final Pattern TYPE_REFUSAL =
+            Pattern.compile("^'(?:filter|boosts)' compares .* at snapshot_ts (\\d+);");
 
     /** Returns the snapshot at which a filter was refused for its operand types. That refusal is an answer, not a failure. */
     public OptionalLong findTypeRefusalTs() {

@@ -116,12 +116,18 @@ public final class ReferenceCollection {
 
     /** Prepares the exact answer to {@code request} at {@code snapshotTs}, from the writes applied so far. */
     public ReferenceSearch search(SearchRequest request, long snapshotTs) {
+        VersionTable.Snapshot snapshot = request.searchFields() == null
+                ? takeSnapshot(snapshotTs)
+                : takeProjectedSnapshot(Set.copyOf(request.searchFields()), snapshotTs);
+        Map<String, String> corrections = request.typos()
+                ? new ReferenceTypos(ReferenceQuery.parseQuery(request, analyzer), snapshot, tokenIds, request.filter())
+                        .findCorrections()
+                : Map.of();
         return new ReferenceSearch(
                 request,
-                ReferenceQuery.parseQuery(request, analyzer),
-                request.searchFields() == null
-                        ? takeSnapshot(snapshotTs)
-                        : takeProjectedSnapshot(Set.copyOf(request.searchFields()), snapshotTs),
+                ReferenceQuery.parseQuery(request, analyzer, corrections),
+                corrections,
+                snapshot,
                 tokenIds,
                 externalStatistics);
     }

@@ -1,5 +1,6 @@
 package io.tidemark.verifier.reference;
 
+import io.tidemark.client.Boost;
 import io.tidemark.client.Filter;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.Sort;
@@ -20,7 +21,7 @@ final class ReferenceFieldTypes {
     private final List<String> mistypedFields = new ArrayList<>();
     private final Map<String, Set<Class<?>>> operandTypes = new LinkedHashMap<>();
 
-    ReferenceFieldTypes(SearchRequest request, VersionTable.Snapshot snapshot) {
+    ReferenceFieldTypes(SearchRequest request, List<Boost> boosts, VersionTable.Snapshot snapshot) {
         addFilter(request.filter());
         for (Sort sort = request.sort(); sort != null; sort = sort.next()) {
             addOperands(sort.field(), List.of());
@@ -28,6 +29,21 @@ final class ReferenceFieldTypes {
         if (request.facets() != null) {
             request.facets().forEach(facet -> addOperands(facet.field(), List.of()));
         }
+        if (request.collapse() != null) {
+            addOperands(request.collapse(), List.of());
+        }
+        checkOperands(snapshot);
+        for (Boost boost : boosts) {
+            operandTypes.clear();
+            switch (boost) {
+                case Boost.Decay decay -> addOperands(decay.field(), List.of(decay.origin()));
+                case Boost.Conditional conditional -> addFilter(conditional.filter());
+            }
+            checkOperands(snapshot);
+        }
+    }
+
+    private void checkOperands(VersionTable.Snapshot snapshot) {
         operandTypes.forEach((field, expectedTypes) -> {
             Set<Class<?>> types = new HashSet<>();
             boolean isKnown = false;
@@ -53,7 +69,7 @@ final class ReferenceFieldTypes {
     }
 
     List<String> listUnknownFields() {
-        return unknownFields;
+        return unknownFields.stream().distinct().toList();
     }
 
     /** The search must be refused exactly if the result is not empty. */

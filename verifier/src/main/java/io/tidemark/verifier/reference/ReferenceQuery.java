@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,13 +26,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param standardTokens the unstemmed tokens that are not excluded, which the built-in embedding uses
  * @param terms the distinct tokens that score, in the order of their sum
- * @param clauses for each word that is neither quoted nor excluded, the terms that stand for it
+ * @param words those that are neither quoted nor excluded
+ * @param clauses for each of {@code words}, the terms that stand for it
  * @param prefix the last word before stemming, if it is a prefix clause
  */
 record ReferenceQuery(
         Analyzer analyzer,
         List<String> standardTokens,
         List<String> terms,
+        List<ReferenceToken> words,
         List<List<String>> clauses,
         List<ReferencePhrase> requiredPhrases,
         List<ReferencePhrase> excludedPhrases,
@@ -51,7 +54,8 @@ record ReferenceQuery(
         EXCLUDED
     }
 
-    private record Piece(Role role, String text, List<ReferenceToken> tokens) {
+    private record Piece(
+            Role role, String text, List<ReferenceToken> tokens, Map<ReferenceToken, List<String>> synonymsByWord) {
         Stream<List<String>> streamClauses(Analyzer analyzer, Set<String> terms) {
             List<ReferenceToken> stems = ReferenceTokenizer.isMultilingual(analyzer) ? listParticleStems() : List.of();
             List<ReferenceToken> variants = Stream.concat(tokens.stream(), stems.stream())
@@ -60,9 +64,46 @@ record ReferenceQuery(
             return tokens.stream()
                     .filter(token -> token.kind() == Kind.WORD)
                     .map(word -> Stream.concat(
-                                    Stream.of(word), variants.stream().filter(word::overlapsToken))
-                            .map(ReferenceToken::term)
+                                    Stream.concat(
+                                                    Stream.of(word),
+                                                    variants.stream().filter(word::overlapsToken))
+                                            .map(ReferenceToken::term),
+                                    synonymsByWord.getOrDefault(word, List.of()).stream()
+                                            .filter(terms::contains))
                             .toList());
+        }
+
+        /** Replaces the corrected words, and adds each synonym as a variant that covers one word. */
+        Piece rewriteWords(Analyzer analyzer, Map<String, String> corrections, ReferenceSynonyms synonyms) {
+            Piece corrected = new Piece(
+                    role,
+                    text,
+                    tokens.stream()
+                            .map(token -> token.kind() == Kind.WORD
+                                    ? new ReferenceToken(
+                                            Kind.WORD,
+                                            token.unstemmed(),
+                                            corrections.getOrDefault(token.unstemmed(), token.term()),
+                                            token.start(),
+                                            token.end())
+                                    : token)
+                            .toList(),
+                    Map.of());
+            List<ReferenceToken> stems =
+                    ReferenceTokenizer.isMultilingual(analyzer) ? corrected.listParticleStems() : List.of();
+            List<ReferenceToken> variants = Stream.concat(tokens.stream(), stems.stream())
+                    .filter(token -> token.isQueryVariant()
+                            && !synonyms.listSynonyms(token.term()).isEmpty())
+                    .toList();
+            Map<ReferenceToken, List<String>> found = new HashMap<>();
+            for (ReferenceToken word : listWords(corrected.tokens())) {
+                found.put(
+                        word,
+                        Stream.concat(Stream.of(word), variants.stream().filter(word::overlapsToken))
+                                .flatMap(token -> synonyms.listSynonyms(token.term()).stream())
+                                .toList());
+            }
+            return new Piece(role, text, corrected.tokens(), found);
         }
 
         /** Returns each word that precedes the longest final Korean particle, as a variant that covers the particle. */
@@ -89,7 +130,17 @@ record ReferenceQuery(
     }
 
     static ReferenceQuery parseQuery(SearchRequest request, Analyzer analyzer) {
+        return parseQuery(request, analyzer, Map.of());
+    }
+
+    static ReferenceQuery parseQuery(SearchRequest request, Analyzer analyzer, Map<String, String> corrections) {
         List<Piece> pieces = splitPieces(request, analyzer);
+        if (request.synonyms() != null || !corrections.isEmpty()) {
+            ReferenceSynonyms synonyms = ReferenceSynonyms.analyzeGroups(
+                    Objects.requireNonNullElse(request.synonyms(), List.of()), analyzer);
+            pieces.replaceAll(piece ->
+                    piece.role() == Role.ORDINARY ? piece.rewriteWords(analyzer, corrections, synonyms) : piece);
+        }
         List<Piece> scoringPieces =
                 pieces.stream().filter(piece -> piece.role() != Role.EXCLUDED).toList();
         pieces.removeIf(piece -> piece.tokens().isEmpty());
@@ -104,7 +155,12 @@ record ReferenceQuery(
                 : List.of();
         List<String> terms = listTerms(Stream.concat(
                         scoringPieces.stream().flatMap(piece -> piece.tokens().stream()),
-                        voicedForms.stream().map(form -> new ReferenceToken(Kind.VARIANT, form, 0, 0)))
+                        Stream.concat(
+                                        voicedForms.stream(),
+                                        scoringPieces.stream()
+                                                .flatMap(piece -> piece.synonymsByWord().values().stream())
+                                                .flatMap(List::stream))
+                                .map(form -> new ReferenceToken(Kind.VARIANT, form, 0, 0)))
                 .toList());
         Set<String> termSet = Set.copyOf(terms);
         List<List<String>> clauses = new ArrayList<>();
@@ -121,8 +177,16 @@ record ReferenceQuery(
                         ? List.of()
                         : scoringPieces.stream()
                                 .flatMap(piece -> ReferenceTokenizer.tokenizeText(piece.text()).stream())
+                                .flatMap(token -> corrections.isEmpty()
+                                        ? Stream.of(token)
+                                        : ReferenceTokenizer.tokenizeText(corrections.getOrDefault(token, token))
+                                                .stream())
                                 .toList(),
                 terms,
+                scoringPieces.stream()
+                        .filter(piece -> piece.role() == Role.ORDINARY)
+                        .flatMap(piece -> listWords(piece.tokens()).stream())
+                        .toList(),
                 clauses,
                 listPhrases(analyzer, pieces, Role.REQUIRED),
                 listPhrases(analyzer, pieces, Role.EXCLUDED),
@@ -193,7 +257,7 @@ record ReferenceQuery(
     }
 
     private static void addPiece(List<Piece> pieces, Analyzer analyzer, Role role, String text) {
-        pieces.add(new Piece(role, text, ReferenceTokenizer.analyzeText(analyzer, text)));
+        pieces.add(new Piece(role, text, ReferenceTokenizer.analyzeText(analyzer, text), Map.of()));
     }
 
     private static List<ReferencePhrase> listPhrases(Analyzer analyzer, List<Piece> pieces, Role role) {

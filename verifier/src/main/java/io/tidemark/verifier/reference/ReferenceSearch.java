@@ -1,5 +1,6 @@
 package io.tidemark.verifier.reference;
 
+import io.tidemark.client.Boost;
 import io.tidemark.client.Facet;
 import io.tidemark.client.Hit;
 import io.tidemark.client.LaneWeights;
@@ -17,6 +18,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +39,8 @@ public final class ReferenceSearch {
     private final SearchRequest request;
     private final SearchMode mode;
     private final ReferenceQuery query;
+    private final Map<String, String> corrections;
+    private final List<Boost> boosts;
     private final VersionTable.Snapshot snapshot;
     private final DocumentConditions conditions;
     private final Map<SearchMode, LaneScores> lanes = new EnumMap<>(SearchMode.class);
@@ -41,6 +48,7 @@ public final class ReferenceSearch {
     ReferenceSearch(
             SearchRequest request,
             ReferenceQuery query,
+            Map<String, String> corrections,
             VersionTable.Snapshot snapshot,
             Map<String, Integer> tokenIds,
             @Nullable QueryStatistics externalStatistics) {
@@ -48,6 +56,8 @@ public final class ReferenceSearch {
         boolean isListing = request.match() == MatchMode.FILTER && query.terms().isEmpty() && request.vector() == null;
         mode = isListing ? SearchMode.KEYWORD : request.mode();
         this.query = query;
+        this.corrections = corrections;
+        boosts = isListing || request.boosts() == null ? List.of() : request.boosts();
         this.snapshot = snapshot;
         conditions = new DocumentConditions(snapshot, tokenIds, query, request.filter());
         if (mode != SearchMode.VECTOR) {
@@ -75,29 +85,125 @@ public final class ReferenceSearch {
 
     /** Returns the first {@code hitCount} hits of the concatenated pages, or all if there are fewer. */
     public List<Hit> listHits(int hitCount) {
-        if (mode != SearchMode.HYBRID) {
-            return listLaneHits(mode, hitCount);
+        if (request.collapse() != null) {
+            return collapseHits(request.collapse(), Math.min(hitCount, ReferenceCollapse.MAX_HIT_COUNT));
         }
+        return hasWindow() ? rankWindow().keySet().stream().limit(hitCount).toList() : listLaneHits(mode, hitCount);
+    }
+
+    Map<String, String> getCorrections() {
+        return corrections;
+    }
+
+    boolean isReranked() {
+        return !boosts.isEmpty() || request.collapse() != null;
+    }
+
+    private boolean hasWindow() {
+        return mode == SearchMode.HYBRID || !boosts.isEmpty();
+    }
+
+    private List<Hit> collapseHits(String field, int hitCount) {
+        ReferenceCollapse collapse = new ReferenceCollapse(field);
+        IntPredicate keepsDocument = index -> collapse.keepDocument(
+                snapshot.getLiveVersion(index).id(),
+                snapshot.getLiveVersion(index).attributes());
+        List<Hit> hits = new ArrayList<>();
+        if (hasWindow()) {
+            rankWindow().forEach((hit, index) -> {
+                if (keepsDocument.test(index)) {
+                    hits.add(hit);
+                }
+            });
+        }
+        int rank = hasWindow() ? getRankWindow() : 0;
+        for (SearchMode lane : listWeightedLanes()) {
+            if (hits.size() >= hitCount || (lane == SearchMode.VECTOR && (requiresAllWords() || query.hasPhrases()))) {
+                break;
+            }
+            for (int index : rankLane(lane, Integer.MAX_VALUE).keySet()) {
+                if (hits.size() < hitCount && keepsDocument.test(index)) {
+                    hits.add(createContinuedHit(index, lane, ++rank));
+                }
+            }
+        }
+        return hits.subList(0, Math.min(hitCount, hits.size()));
+    }
+
+    /** Returns a collapsed hit that follows the window, if there is one. */
+    private Hit createContinuedHit(int index, SearchMode lane, int rank) {
+        Hit hit = lane == SearchMode.KEYWORD ? createHit(index, rank, null) : createHit(index, null, rank);
+        double weight =
+                listWeightedLanes().stream().mapToDouble(this::getWeight).min().orElseThrow();
+        return mode == SearchMode.HYBRID ? replaceScore(hit, weight / (FUSION_CONSTANT + rank)) : hit;
+    }
+
+    private Hit createWindowHit(int index, @Nullable Integer keywordRank, @Nullable Integer vectorRank) {
+        Hit hit = createHit(index, keywordRank, vectorRank);
+        return boosts.isEmpty()
+                ? hit
+                : replaceScore(
+                        hit,
+                        hit.score()
+                                * ReferenceBoosts.computeMultiplier(
+                                        boosts, snapshot.getLiveVersion(index).attributes()));
+    }
+
+    private static Hit replaceScore(Hit hit, double score) {
+        return new Hit(
+                hit.id(),
+                hit.commitTs(),
+                (float) score,
+                hit.text(),
+                hit.attributes(),
+                hit.keyword(),
+                hit.vector(),
+                hit.version(),
+                hit.documentVector(),
+                hit.highlights(),
+                hit.texts());
+    }
+
+    /** Maps the hits of the rank window to their indexes, in rank order. */
+    private Map<Hit, Integer> rankWindow() {
         Map<Integer, Integer> keywordRanks = rankLane(SearchMode.KEYWORD, getRankWindow());
         Map<Integer, Integer> vectorRanks = rankLane(SearchMode.VECTOR, getRankWindow());
-        return listWeightedLanes().stream()
+        Map<Hit, Integer> indexesByHit = new TreeMap<>(HIT_ORDER);
+        listWeightedLanes().stream()
                 .flatMap(lane -> (lane == SearchMode.KEYWORD ? keywordRanks : vectorRanks).keySet().stream())
                 .distinct()
-                .map(index -> createHit(index, keywordRanks.get(index), vectorRanks.get(index)))
-                .sorted(HIT_ORDER)
-                .limit(hitCount)
-                .toList();
+                .forEach(index -> indexesByHit.put(
+                        createWindowHit(index, keywordRanks.get(index), vectorRanks.get(index)), index));
+        return indexesByHit;
     }
 
     /** Counts the documents that match in any lane of a weight above 0, whatever their rank. */
     public int countMatches() {
+        return (int) streamMatches().count();
+    }
+
+    /** Returns true if a match is not among {@code hits}, and no hit has its value of the collapsed field. */
+    boolean omitsMatch(List<Hit> hits) {
+        if (request.collapse() == null) {
+            return countMatches() > hits.size();
+        }
+        ReferenceCollapse collapse = new ReferenceCollapse(request.collapse());
+        Set<String> hitIds = hits.stream().map(Hit::id).collect(Collectors.toSet());
+        List<DocumentVersion> matches =
+                streamMatches().mapToObj(snapshot::getLiveVersion).toList();
+        matches.stream()
+                .filter(match -> hitIds.contains(match.id()))
+                .forEach(hit -> collapse.keepDocument(hit.id(), hit.attributes()));
+        return matches.stream().anyMatch(match -> collapse.keepDocument(match.id(), match.attributes()));
+    }
+
+    private IntStream streamMatches() {
         List<LaneScores> scores =
                 listWeightedLanes().stream().map(this::getLane).toList();
-        return (int) conditions
+        return conditions
                 .streamFilterMatches()
                 .filter(index ->
-                        scores.getFirst().isMatch(index) || scores.getLast().isMatch(index))
-                .count();
+                        scores.getFirst().isMatch(index) || scores.getLast().isMatch(index));
     }
 
     /** Returns the response's {@code match_count}. */
@@ -162,11 +268,17 @@ public final class ReferenceSearch {
     @Nullable
     Hit findHit(int row, @Nullable Integer keywordRank, @Nullable Integer vectorRank) {
         int index = Arrays.binarySearch(snapshot.liveRows(), row);
-        return index < 0 || !satisfiesConditions(index) ? null : createHit(index, keywordRank, vectorRank);
+        if (index < 0 || !satisfiesConditions(index)) {
+            return null;
+        }
+        Integer rank = keywordRank != null ? keywordRank : vectorRank;
+        return request.collapse() != null && rank != null && rank > getRankWindow()
+                ? createContinuedHit(index, keywordRank != null ? SearchMode.KEYWORD : SearchMode.VECTOR, rank)
+                : createWindowHit(index, keywordRank, vectorRank);
     }
 
     ReferenceFieldTypes computeFieldTypes() {
-        return new ReferenceFieldTypes(request, snapshot);
+        return new ReferenceFieldTypes(request, boosts, snapshot);
     }
 
     private boolean requiresAllWords() {
@@ -184,7 +296,9 @@ public final class ReferenceSearch {
     /** Maps indexes to ranks, in rank order. */
     private Map<Integer, Integer> rankLane(SearchMode lane, int hitCount) {
         Map<Integer, Integer> ranks = new LinkedHashMap<>();
-        getLane(lane).rankTop(hitCount, request.sort()).forEach(index -> ranks.put(index, ranks.size() + 1));
+        if (lanes.containsKey(lane)) {
+            getLane(lane).rankTop(hitCount, request.sort()).forEach(index -> ranks.put(index, ranks.size() + 1));
+        }
         return ranks;
     }
 

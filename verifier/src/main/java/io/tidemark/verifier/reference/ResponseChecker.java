@@ -58,6 +58,8 @@ public final class ResponseChecker {
         checker.checkPageStructure();
         if (request.exact() || checker.expected.getMode() == SearchMode.KEYWORD) {
             checker.checkExactHits();
+        } else if (checker.expected.isReranked()) {
+            checker.checkApproximateRerankedHits();
         } else {
             checker.checkApproximateHits();
         }
@@ -105,7 +107,7 @@ public final class ResponseChecker {
         if (hitIds.size() != hits.size()) {
             addViolation("a hit is repeated");
         }
-        if (!hasMorePages && !pages.getLast().windowExhausted() && expected.countMatches() > hits.size()) {
+        if (!hasMorePages && !pages.getLast().windowExhausted() && expected.omitsMatch(hits)) {
             addViolation("the list ends after " + hits.size() + " of " + expected.countMatches()
                     + " matches without window_exhausted");
         }
@@ -117,6 +119,9 @@ public final class ResponseChecker {
             addViolation("the filter has the wrong type for " + fields.listMistypedFields() + ", but was not refused");
         }
         for (SearchResponse page : pages) {
+            if (!page.corrections().equals(expected.getCorrections())) {
+                addViolation("corrections are " + page.corrections() + ", expected " + expected.getCorrections());
+            }
             if (!page.unknownFields().equals(fields.listUnknownFields())) {
                 addViolation("unknown_fields is " + page.unknownFields() + ", expected " + fields.listUnknownFields());
             }
@@ -216,6 +221,23 @@ public final class ResponseChecker {
                     || ReferenceSearch.HIT_ORDER.compare(keywordHit, hits.getLast()) < 0;
             if (isRequired && !hitIds.contains(keywordHit.id())) {
                 addViolation("keyword hit " + describeHit(keywordHit) + " is missing");
+            }
+        }
+    }
+
+    /** A missed neighbour can change which hit represents a value, so this takes each hit's ranks as given. */
+    private void checkApproximateRerankedHits() {
+        ReferenceCollapse collapse = request.collapse() == null ? null : new ReferenceCollapse(request.collapse());
+        for (Hit hit : hits) {
+            Hit exact = expected.findHit(
+                    collection.findRow(hit.id(), snapshotTs),
+                    hit.keyword() == null ? null : hit.keyword().rank(),
+                    hit.vector() == null ? null : hit.vector().rank());
+            StoredDocument document = collection.getDocument(hit.id(), snapshotTs);
+            if (document == null || !hit.equals(exact)) {
+                addViolation(describeHit(hit) + " has a wrong score or content, expected " + describeHit(exact));
+            } else if (collapse != null && !collapse.keepDocument(hit.id(), document.attributes())) {
+                addViolation(describeHit(hit) + " repeats a value of " + request.collapse());
             }
         }
     }

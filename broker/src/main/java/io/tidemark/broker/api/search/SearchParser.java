@@ -12,8 +12,10 @@ import io.tidemark.broker.query.HighlightOptions;
 import io.tidemark.broker.query.ParsedQuery;
 import io.tidemark.broker.query.QuerySyntax;
 import io.tidemark.broker.search.Aggregation;
+import io.tidemark.broker.search.Boost;
 import io.tidemark.broker.search.FieldSelection;
 import io.tidemark.broker.search.LaneWeights;
+import io.tidemark.broker.search.Reranking;
 import io.tidemark.broker.search.ResponseOptions;
 import io.tidemark.broker.search.SearchMode;
 import io.tidemark.broker.search.SearchRequest;
@@ -25,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads the fields of one search, and checks that they can be combined. */
 final class SearchParser {
     private static final String FIELD_NAMES =
-            "query, search_fields, vector, mode, filter, match, phrases, exclusions, prefix, sort,"
-                    + " weights, limit, rank_window, exact, count, facets, facet_limit, fields, highlight, explain, cursor,"
+            "query, search_fields, vector, mode, filter, match, phrases, exclusions, prefix, typos, synonyms,"
+                    + " sort, boosts, collapse, weights, limit, rank_window, exact, count, facets, facet_limit, fields, highlight, explain, cursor,"
                     + " cursor_ttl_ms";
     private static final int DEFAULT_LIMIT = 10;
     private static final int DEFAULT_RANK_WINDOW = 100;
@@ -49,6 +51,10 @@ final class SearchParser {
     private boolean hasPhrases;
     private boolean hasExclusions;
     private boolean hasPrefix;
+    private boolean correctsTypos;
+    private List<List<String>> synonyms = List.of();
+    private List<Boost> boosts = List.of();
+    private @Nullable String collapseField;
     private @Nullable Sort sort;
     private LaneWeights.@Nullable Overrides weights;
     private int limit = DEFAULT_LIMIT;
@@ -77,7 +83,7 @@ final class SearchParser {
         if (query == null && match != Match.FILTER && (mode != SearchMode.VECTOR || vector.isEmpty())) {
             throw JsonInput.createFailure("'query' is required; pass the text to search for");
         }
-        QuerySyntax syntax = new QuerySyntax(match, hasPhrases, hasExclusions, hasPrefix);
+        QuerySyntax syntax = new QuerySyntax(match, hasPhrases, hasExclusions, hasPrefix, correctsTypos, synonyms);
         return new SearchRequest(
                 ParsedQuery.deferParsing(query == null ? ByteString.EMPTY : query, syntax),
                 syntax,
@@ -87,6 +93,7 @@ final class SearchParser {
                 mode,
                 filter,
                 sort,
+                new Reranking(boosts, collapseField),
                 (weights == null ? LaneWeights.Overrides.NONE : weights).applyDefaults(!vector.isEmpty()),
                 limit,
                 rankWindow == 0 ? Math.max(DEFAULT_RANK_WINDOW, limit) : rankWindow,
@@ -114,6 +121,10 @@ final class SearchParser {
             case "phrases" -> hasPhrases = input.readFlag();
             case "exclusions" -> hasExclusions = input.readFlag();
             case "prefix" -> hasPrefix = input.readFlag();
+            case "typos" -> correctsTypos = input.readFlag();
+            case "synonyms" -> synonyms = isNull ? synonyms : RelevanceOptionParser.readSynonyms(input);
+            case "boosts" -> boosts = isNull ? boosts : RelevanceOptionParser.readBoosts(input);
+            case "collapse" -> collapseField = isNull ? null : input.readAttributeName();
             case "sort" -> sort = isNull ? null : SearchOptionParser.readSort(input);
             case "weights" -> weights = isNull ? null : SearchOptionParser.readWeights(input);
             case "limit" -> limit = input.readOptionalInteger(1, Limits.MAX_HIT_COUNT, limit);
@@ -135,6 +146,9 @@ final class SearchParser {
         if (sort != null && mode != SearchMode.KEYWORD) {
             throw JsonInput.createFailure("'sort' orders keyword matches; omit 'mode' or set it to keyword");
         }
+        if (sort != null && !boosts.isEmpty()) {
+            throw JsonInput.createFailure("'boosts' changes scores, which 'sort' ignores; remove one of them");
+        }
         if (weights != null && mode != SearchMode.HYBRID) {
             throw JsonInput.createFailure("'weights' applies only to a hybrid search; remove it");
         }
@@ -143,6 +157,8 @@ final class SearchParser {
             refuseKeywordOption("phrases", hasPhrases);
             refuseKeywordOption("exclusions", hasExclusions);
             refuseKeywordOption("prefix", hasPrefix);
+            refuseKeywordOption("typos", correctsTypos);
+            refuseKeywordOption("synonyms", !synonyms.isEmpty());
             refuseKeywordOption("count", countsMatches);
             refuseKeywordOption("facets", !facets.fields().isEmpty());
         }

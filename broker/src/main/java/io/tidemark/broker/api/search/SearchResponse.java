@@ -40,6 +40,12 @@ public record SearchResponse(SearchPage page) implements JsonBody {
         if (!page.unknownFields().isEmpty()) {
             writeStrings(json, "unknown_fields", page.unknownFields());
         }
+        if (!page.corrections().isEmpty()) {
+            json.writeObjectPropertyStart("corrections");
+            page.corrections()
+                    .forEach((word, term) -> json.writeStringProperty(word.toStringUtf8(), term.toStringUtf8()));
+            json.writeEndObject();
+        }
         writeCounts(json, page.counts());
         if (page.explanation() != null) {
             writeExplanation(json, page.explanation());

@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import io.tidemark.index.filter.RowOrder;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
+import io.tidemark.index.keyword.term.EditMatcher;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.Rows;
 import java.lang.foreign.MemorySegment;
+import java.util.function.Consumer;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +98,11 @@ public abstract class Block {
      * supports neither this method nor {@link #iterateTerms}.
      */
     public abstract Block selectFields(int fieldMask);
+
+    /** Passes each token that {@code matcher} accepts, whether or not a searched row has it. A field view does not support this. */
+    public void visitSimilarTerms(EditMatcher matcher, Consumer<ByteString> visitor) {
+        SegmentVocabularies.getVocabulary(this).visitSimilarTerms(matcher, visitor);
+    }
 
     /** No thread may append to the block while the result is in use. */
     public abstract TermCursor iterateTerms();

@@ -8,7 +8,7 @@ import io.tidemark.index.keyword.segment.SegmentBlock;
 import org.apache.lucene.util.FixedBitSet;
 
 /** Finds the rows that have a term with one prefix. */
-final class PrefixExpansion {
+public final class PrefixExpansion {
     private static final int ENTRY_OVERHEAD_BYTES = 192;
 
     /** The rows of a prefix that costs fewer terms in a block are found again each time. */
@@ -27,7 +27,7 @@ final class PrefixExpansion {
     private PrefixExpansion() {}
 
     /** {@code prefix} is not empty, and like any token has no zero byte. */
-    static void addRows(Block block, ByteString prefix, FixedBitSet bits) {
+    public static void addRows(Block block, ByteString prefix, FixedBitSet bits) {
         if (!(block instanceof SegmentBlock segmentBlock)) {
             block.addPrefixRows(prefix, bits);
             return;

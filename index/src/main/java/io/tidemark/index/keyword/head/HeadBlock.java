@@ -13,9 +13,11 @@ import io.tidemark.index.keyword.block.TermCursor;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.keyword.term.Buffers;
+import io.tidemark.index.keyword.term.EditMatcher;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.keyword.term.TermTable;
 import io.tidemark.index.keyword.term.TermWords;
+import io.tidemark.index.keyword.term.Vocabulary;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.text.Analyzer;
@@ -24,6 +26,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +68,9 @@ public final class HeadBlock extends Block {
 
     /** By field mask. */
     private final Map<Integer, HeadFieldView> fieldViews = new HashMap<>();
+
+    /** Has the terms that the dictionary had at the last correction. */
+    private @Nullable Vocabulary vocabulary;
 
     public HeadBlock(Rows rows) {
         super(rows);
@@ -325,6 +331,22 @@ public final class HeadBlock extends Block {
             fieldViews.clear();
         }
         return fieldViews.computeIfAbsent(fieldMask, _ -> new HeadFieldView(this, fieldMask));
+    }
+
+    @Override
+    public synchronized void visitSimilarTerms(EditMatcher matcher, Consumer<ByteString> visitor) {
+        if (vocabulary == null) {
+            vocabulary = new Vocabulary();
+        }
+        TermWords term = new TermWords();
+        for (int ordinal = vocabulary.getAddedCount(); ordinal < dictionary.getTermCount(); ordinal++) {
+            term.resize(dictionary.getByteCount(ordinal));
+            for (int index = 0; index < term.getWordCount(); index++) {
+                term.setWord(index, dictionary.getWord(ordinal, index));
+            }
+            vocabulary.addTerm(term);
+        }
+        vocabulary.visitSimilarTerms(matcher, visitor);
     }
 
     @Override

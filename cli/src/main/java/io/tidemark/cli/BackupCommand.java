@@ -4,13 +4,13 @@ import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.cli.backup.BackupCopier;
 import io.tidemark.cli.backup.BackupLocation;
 import io.tidemark.cli.backup.CheckpointWaiter;
+import io.tidemark.cli.backup.WorkDirectory;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.node.Settings;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,7 +18,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -136,13 +135,12 @@ public final class BackupCommand implements Callable<Integer> {
                 throw new IOException("--object-store " + storeLocation + " is not the store of cluster " + clusterId
                         + " at --url; pass the location that its indexers use");
             }
-            Path scratchDirectory = Files.createTempDirectory(temporaryDirectory, "tidemark-backup-");
-            try (ObjectStore target = ObjectStore.openBackup(backupLocation);
+            try (WorkDirectory directory = new WorkDirectory(temporaryDirectory);
+                    ObjectStore target = ObjectStore.openBackup(backupLocation);
                     TidemarkClient client =
                             brokers.createClient(ClientOptions.DEFAULT.withMaxAttemptCount(ATTEMPT_COUNT))) {
+                Path scratchDirectory = directory.createSubdirectory();
                 addBackup(client, source, new BackupLocation(target, clusterId, scratchDirectory), scratchDirectory);
-            } finally {
-                IOUtils.rm(scratchDirectory);
             }
         }
         return 0;

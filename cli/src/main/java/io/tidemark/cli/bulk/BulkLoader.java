@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.proto.LoadStatus;
 import io.tidemark.cli.backup.BackupLocation;
+import io.tidemark.cli.backup.WorkDirectory;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.storage.ObjectStore;

@@ -1,4 +1,4 @@
-package io.tidemark.cli.bulk;
+package io.tidemark.cli.backup;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,9 +12,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.util.IOUtils;
 
-/** A worker's temporary files. A file lock marks them as in use, so that the next worker deletes those of a killed one. */
-final class WorkDirectory implements Closeable {
-    private static final String PREFIX = "tidemark-load-";
+/** A command's temporary files. A file lock marks them as in use, so that the next command deletes those of a killed one. */
+public final class WorkDirectory implements Closeable {
+    private static final String PREFIX = "tidemark-work-";
     private static final String LOCK_NAME = "lock";
 
     /** Closing any channel of a file releases all of the process's locks on it, so these are never probed. */
@@ -23,7 +23,7 @@ final class WorkDirectory implements Closeable {
     private final Path path;
     private final FileChannel lockFile;
 
-    WorkDirectory(Path parent) throws IOException {
+    public WorkDirectory(Path parent) throws IOException {
         Path realParent = Files.createDirectories(parent).toRealPath();
         try (DirectoryStream<Path> siblings = Files.newDirectoryStream(realParent, PREFIX + "*")) {
             siblings.forEach(WorkDirectory::deleteIfAbandoned);
@@ -45,11 +45,11 @@ final class WorkDirectory implements Closeable {
                 IOUtils.rm(directory);
             }
         } catch (IOException | OverlappingFileLockException _) {
-            // It is another user's, or another worker is creating or deleting it.
+            // It is another user's, or another command is creating or deleting it.
         }
     }
 
-    Path createSubdirectory() throws IOException {
+    public Path createSubdirectory() throws IOException {
         return Files.createTempDirectory(path, "");
     }
 

@@ -4,20 +4,32 @@ package io.tidemark.broker.admission;
  * The number of reads that may run at once. By Little's law, the completion rate times a target latency is the number with which
  * a saturated cluster has that latency; below saturation fewer run. See {@code journal/load-rule.md}. Not thread-safe.
  *
- * <ul>
- *   <li>Normal to overloaded: the normal limit saturates the cluster, and the arrival rate exceeds the capacity.
- *   <li>Overloaded to normal: the arrival rate no longer exceeds the capacity, or that measurement has expired.
- * </ul>
+ * <p>An overload has a lower target, on the hypothesis that the reads only queue: with fewer of them, the latency falls and the
+ * completion rate stays near the capacity. The lower target applies only while the completed reads confirm that.
  *
- * <p>The capacity never falls while the lower limit of an overload applies, so that limit cannot sustain itself.
+ * <ul>
+ *   <li>Normal to overloaded: the cluster is saturated, and the arrival rate exceeds the capacity.
+ *   <li>Overloaded to normal: the excess of arrivals is within the capacity's error, or the hypothesis is unconfirmed or has expired.
+ * </ul>
  */
 final class ReadLimit {
-    private static final double NORMAL_LATENCY_SECONDS = 0.150;
+    private static final double MIN_NORMAL_LATENCY_SECONDS = 0.150;
+    private static final double MAX_NORMAL_LATENCY_SECONDS = 0.300;
+
+    /** With a target below the latency that reads have without a queue, the limit would fall with every completion. */
+    private static final double TARGET_PER_BASE_LATENCY = 2.5;
+
+    private static final double SATURATED_TARGET_SHARE = 0.8;
     private static final double OVERLOAD_LATENCY_SECONDS = 0.050;
-    private static final double SATURATED_LATENCY_SECONDS = 0.8 * NORMAL_LATENCY_SECONDS;
+    private static final double MAX_CONFIRMING_LATENCY_SECONDS = 0.080;
+    private static final double CONFIRMATION_TIMEOUT_SECONDS = 0.5;
     private static final double COMPLETION_TIME_CONSTANT_SECONDS = 0.25;
     private static final double ARRIVAL_TIME_CONSTANT_SECONDS = 0.1;
-    private static final double CAPACITY_LIFETIME_SECONDS = 30;
+    private static final double CAPACITY_TIME_CONSTANT_SECONDS = 30;
+
+    // A wrong capacity can be confirmed by coincidence, but each new measurement makes some answers late.
+    private static final double FIRST_OVERLOAD_LIFETIME_SECONDS = 8;
+    private static final double REPEATED_OVERLOAD_LIFETIME_SECONDS = 60;
 
     /** Exceeds the noise of the arrival rate. */
     private static final double OVERLOAD_FACTOR = 1.15;
@@ -30,11 +42,19 @@ final class ReadLimit {
     private double arrivalRate;
     private double completionRate;
 
-    /** The highest recent {@link #completionRate}. */
+    /** The highest recent {@link #completionRate} under the normal limit. */
     private double capacity;
 
+    private int latencySampleCount;
     private double meanLatencySeconds;
-    private double remainingOverloadSeconds;
+
+    /** The lowest {@link #meanLatencySeconds} since arrivals began to exceed the capacity, or since the latest overload began. */
+    private double baseLatencySeconds;
+
+    private boolean isOverloaded;
+    private double overloadSeconds;
+    private double unconfirmedSeconds;
+    private double overloadLifetimeSeconds = FIRST_OVERLOAD_LIFETIME_SECONDS;
     private double networkSeconds;
 
     /**
@@ -48,20 +68,16 @@ final class ReadLimit {
     }
 
     int getSize() {
-        if (remainingOverloadSeconds <= 0) {
-            int size = minSize + (int) (completionRate * NORMAL_LATENCY_SECONDS + arrivalRate * networkSeconds);
-            return meanLatencySeconds < SATURATED_LATENCY_SECONDS ? Math.max(minUnsaturatedSize, size) : size;
+        if (isOverloaded) {
+            return minSize / 2 + (int) (completionRate * (OVERLOAD_LATENCY_SECONDS + networkSeconds));
         }
-        // Without the capacity, a cluster that cannot answer within the lower target would get ever fewer reads.
-        double count = Math.min(
-                completionRate * NORMAL_LATENCY_SECONDS,
-                Math.max(completionRate, capacity / 2) * OVERLOAD_LATENCY_SECONDS);
-        return minSize / 2 + (int) (count + completionRate * networkSeconds);
+        return isSaturated() ? computeNormalSize() : Math.max(minUnsaturatedSize, computeNormalSize());
     }
 
-    /** Returns the number of reads that can complete in {@code durationNanos}. */
+    /** Returns the number of reads that can complete in {@code durationNanos}. A limit that still grows admits more than it has. */
     double estimateCompletionCount(long durationNanos) {
-        return capacity * durationNanos / 1e9;
+        double admittedRate = isOverloaded || meanLatencySeconds <= 0 ? 0 : computeNormalSize() / meanLatencySeconds;
+        return Math.max(capacity, Math.min(arrivalRate, admittedRate)) * durationNanos / 1e9;
     }
 
     /** Returns the completion rate as a share of the arrival rate, from 0 to 1. */
@@ -69,38 +85,79 @@ final class ReadLimit {
         return completionRate < arrivalRate ? completionRate / arrivalRate : 1;
     }
 
+    /** Returns the duration of the current overload, or 0. */
+    double getOverloadSeconds() {
+        return isOverloaded ? overloadSeconds : 0;
+    }
+
     /** @param networkNanos the time that a read spends in the network */
     void recordArrival(long networkNanos, long nowNanos) {
-        decayRates(nowNanos);
+        advanceTime(nowNanos);
         arrivalRate += 1 / ARRIVAL_TIME_CONSTANT_SECONDS;
         networkSeconds = networkNanos / 1e9;
     }
 
     void recordCompletion(long latencyNanos, long nowNanos) {
-        decayRates(nowNanos);
+        advanceTime(nowNanos);
         completionRate += 1 / COMPLETION_TIME_CONSTANT_SECONDS;
+        latencySampleCount = Math.min(LATENCY_SAMPLE_COUNT, latencySampleCount + 1);
+        meanLatencySeconds += (latencyNanos / 1e9 - networkSeconds - meanLatencySeconds) / latencySampleCount;
+        baseLatencySeconds = arrivalRate > capacity && latencySampleCount > 1
+                ? Math.min(baseLatencySeconds, meanLatencySeconds)
+                : meanLatencySeconds;
+        if (isOverloaded) {
+            unconfirmedSeconds = isOverloadConfirmed() ? 0 : unconfirmedSeconds;
+            return;
+        }
         capacity = Math.max(capacity, completionRate);
-        meanLatencySeconds += (latencyNanos / 1e9 - networkSeconds - meanLatencySeconds) / LATENCY_SAMPLE_COUNT;
-        if (remainingOverloadSeconds <= 0
-                && meanLatencySeconds >= SATURATED_LATENCY_SECONDS
-                && arrivalRate > OVERLOAD_FACTOR * capacity) {
-            remainingOverloadSeconds = CAPACITY_LIFETIME_SECONDS;
+        if (isSaturated() && arrivalRate > OVERLOAD_FACTOR * capacity) {
+            isOverloaded = true;
+            overloadSeconds = 0;
+            unconfirmedSeconds = 0;
+            baseLatencySeconds = meanLatencySeconds;
         }
     }
 
-    /** Returns the duration of the current overload, or 0. */
-    double getOverloadSeconds() {
-        return remainingOverloadSeconds > 0 ? CAPACITY_LIFETIME_SECONDS - remainingOverloadSeconds : 0;
+    private int computeNormalSize() {
+        return minSize + (int) (completionRate * computeNormalTargetSeconds() + arrivalRate * networkSeconds);
     }
 
-    private void decayRates(long nowNanos) {
+    private double computeNormalTargetSeconds() {
+        return Math.clamp(
+                TARGET_PER_BASE_LATENCY * baseLatencySeconds, MIN_NORMAL_LATENCY_SECONDS, MAX_NORMAL_LATENCY_SECONDS);
+    }
+
+    private boolean isSaturated() {
+        return meanLatencySeconds >= SATURATED_TARGET_SHARE * computeNormalTargetSeconds();
+    }
+
+    /** The larger the excess of arrivals, the less an error of the capacity matters. */
+    private boolean isOverloadConfirmed() {
+        return meanLatencySeconds <= MAX_CONFIRMING_LATENCY_SECONDS
+                && computeCapacityError() <= Math.min(capacity / 2, (arrivalRate - capacity) / 3);
+    }
+
+    private double computeCapacityError() {
+        return Math.abs(completionRate - capacity);
+    }
+
+    private void advanceTime(long nowNanos) {
         double elapsedSeconds = (nowNanos - updateNanos) / 1e9;
         updateNanos = nowNanos;
         arrivalRate *= Math.exp(-elapsedSeconds / ARRIVAL_TIME_CONSTANT_SECONDS);
         completionRate *= Math.exp(-elapsedSeconds / COMPLETION_TIME_CONSTANT_SECONDS);
-        remainingOverloadSeconds = arrivalRate > capacity ? remainingOverloadSeconds - elapsedSeconds : 0;
-        if (remainingOverloadSeconds <= 0) {
-            capacity /= 1 + elapsedSeconds / CAPACITY_LIFETIME_SECONDS;
+        if (!isOverloaded) {
+            capacity /= 1 + elapsedSeconds / CAPACITY_TIME_CONSTANT_SECONDS;
+            return;
+        }
+        overloadSeconds += elapsedSeconds;
+        unconfirmedSeconds += elapsedSeconds;
+        if (arrivalRate - capacity <= computeCapacityError() || unconfirmedSeconds > CONFIRMATION_TIMEOUT_SECONDS) {
+            isOverloaded = false;
+            overloadLifetimeSeconds = FIRST_OVERLOAD_LIFETIME_SECONDS;
+        } else if (overloadSeconds > overloadLifetimeSeconds) {
+            isOverloaded = false;
+            overloadLifetimeSeconds = REPEATED_OVERLOAD_LIFETIME_SECONDS;
         }
     }
 }

@@ -51,8 +51,10 @@ final class CallFlow {
     /** Orders the flows with equal {@link #virtualNanos}. */
     long sequenceNumber;
 
-    /** The earliest start of the flow's next scan, unless its batch is full. */
-    long nextScanNanos;
+    long lastScanNanos;
+
+    /** The time from {@link #lastScanNanos} to the flow's next scan, unless its batch is full. */
+    long scanIntervalNanos;
 
     private long meanCallNanos;
     private int consecutiveSlowBatchCount;
@@ -60,7 +62,7 @@ final class CallFlow {
 
     CallFlow(Key key, long nowNanos) {
         this.key = key;
-        nextScanNanos = nowNanos;
+        lastScanNanos = nowNanos;
         meanCallNanos = key.isExpensive ? LONG_CALL_NANOS : INITIAL_CALL_NANOS;
     }
 

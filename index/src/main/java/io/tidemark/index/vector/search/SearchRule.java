@@ -35,8 +35,10 @@ final class SearchRule {
     /** Learned vectors have no predictable scores, so their first lists are only the nearest 2%, which serve to estimate the scores. */
     private static final double CLIENT_PRIOR_SCORE = 0.85;
 
-    /** Finds a partition's own top 10, however small its expected share of a page is. */
-    private static final int MIN_SCORED_COUNT = 4 * TOP_RANK;
+    // These find a partition's own best hits, however small its expected share of a page is. Learned vectors have
+    // denser scores.
+    private static final int EMBEDDING_MIN_SCORED_COUNT = 2 * TOP_RANK;
+    private static final int CLIENT_MIN_SCORED_COUNT = 4 * TOP_RANK;
 
     private static final int MAX_EXACT_DOCUMENT_COUNT = 50_000;
     private static final int MAX_EXACT_COMPONENT_COUNT = 4_000_000;
@@ -113,7 +115,9 @@ final class SearchRule {
 
     /** Returns the number of matches that must be scored, so that they can fill the partition's share of the largest page. */
     int getMinScoredCount() {
-        return Math.max(MIN_SCORED_COUNT, computeShareBound(Limits.MAX_HIT_COUNT, 6));
+        return Math.max(
+                space.isEmbedding() ? EMBEDDING_MIN_SCORED_COUNT : CLIENT_MIN_SCORED_COUNT,
+                computeShareBound(Limits.MAX_HIT_COUNT, 6));
     }
 
     /** Ids hash uniformly, so a partition's part of the collection's top {@code hitCount} is binomial. */

@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.tidemark.api.cluster.ClusterId;
+import io.tidemark.platform.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -48,17 +46,8 @@ public final class ClusterIdFile {
             return;
         }
         String fields = FORMAT_VERSION + " " + clusterId;
-        Path temporary = directory.resolve(FILE_NAME + ".tmp");
-        Files.writeString(
-                temporary,
-                fields + " " + computeChecksum(fields) + "\n",
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.SYNC);
-        Files.move(temporary, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
-        try (FileChannel channel = FileChannel.open(directory)) {
-            channel.force(true);
-        }
+        DurableFiles.replaceContent(
+                directory.resolve(FILE_NAME), (fields + " " + computeChecksum(fields) + "\n").getBytes(UTF_8));
     }
 
     private static String computeChecksum(String fields) {

@@ -3,6 +3,7 @@ package io.tidemark.raft;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tidemark.platform.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -23,7 +24,11 @@ final class ChecksummedFiles {
                 .putInt(FORMAT_VERSION)
                 .putInt(computeChecksum(FORMAT_VERSION, payload))
                 .array();
-        StorageSync.replaceFile(path, temporaryPath, ByteString.copyFrom(header).concat(payload));
+        DurableFiles.replaceFile(
+                path,
+                Files.write(
+                        temporaryPath,
+                        ByteString.copyFrom(header).concat(payload).toByteArray()));
     }
 
     static ByteString readFile(Path path) throws IOException {

@@ -1,5 +1,6 @@
 package io.tidemark.raft;
 
+import io.tidemark.platform.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -63,7 +64,7 @@ final class LogRepair {
                     first.endIndex() <= snapshot.getIndex() ? segments.removeFirst() : segments.removeLast();
             LOG.warn("Deleting {}, which does not continue the snapshot {}", obsolete.path(), snapshot);
             Files.delete(obsolete.path());
-            StorageSync.syncPath(logDirectory);
+            DurableFiles.syncPath(logDirectory);
         }
         return snapshot.getTerm();
     }

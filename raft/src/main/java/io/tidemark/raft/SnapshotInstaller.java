@@ -1,5 +1,6 @@
 package io.tidemark.raft;
 
+import io.tidemark.platform.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -101,7 +102,7 @@ final class SnapshotInstaller {
                 throw new IOException("Entry " + log.getLastCommittedIndex() + " is not yet applied");
             }
             ChecksummedFiles.readFile(path);
-            StorageSync.syncPath(path);
+            DurableFiles.syncPath(path);
             configurationFile.writeEntry(request.getLastRaftConfigurationLogEntryProto());
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);

@@ -1,6 +1,6 @@
 package io.tidemark.raft;
 
-import static io.tidemark.raft.StorageSync.syncPath;
+import static io.tidemark.platform.DurableFiles.syncPath;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;

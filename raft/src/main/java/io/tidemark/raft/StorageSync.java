@@ -1,13 +1,12 @@
 package io.tidemark.raft;
 
-import com.google.protobuf.ByteString;
+import static io.tidemark.platform.DurableFiles.syncPath;
+
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.statemachine.StateMachine;
@@ -29,20 +28,6 @@ final class StorageSync implements StateMachine.DataApi {
     /** @param logDirectory holds the log segments, the term and the configuration */
     StorageSync(Path logDirectory) {
         this.logDirectory = logDirectory;
-    }
-
-    static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
-    }
-
-    /** Replaces {@code path} atomically and durably. The AtomicFileOutputStream of Ratis renames even after a failed write. */
-    static void replaceFile(Path path, Path temporaryPath, ByteString content) throws IOException {
-        Files.write(temporaryPath, content.toByteArray());
-        syncPath(temporaryPath);
-        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-        syncPath(path.resolveSibling(""));
     }
 
     /** Syncs the directories that a first start created, and the entries that a killed process left in the page cache. */

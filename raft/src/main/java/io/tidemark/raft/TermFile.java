@@ -1,8 +1,6 @@
 package io.tidemark.raft;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.protobuf.ByteString;
+import io.tidemark.platform.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -40,11 +38,11 @@ final class TermFile implements RaftStorageMetadataFile {
 
     @Override
     public synchronized void persist(RaftStorageMetadata metadata) throws IOException {
-        StorageSync.replaceFile(
+        // The AtomicFileOutputStream of Ratis renames even after a failed write.
+        DurableFiles.replaceFile(
                 path,
-                temporaryPath,
-                ByteString.copyFrom(
-                        "term=" + metadata.getTerm() + "\nvotedFor=" + metadata.getVotedFor() + "\n", UTF_8));
+                Files.writeString(
+                        temporaryPath, "term=" + metadata.getTerm() + "\nvotedFor=" + metadata.getVotedFor() + "\n"));
         storedTerm = metadata.getTerm();
     }
 

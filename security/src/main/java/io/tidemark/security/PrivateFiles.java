@@ -1,11 +1,9 @@
 package io.tidemark.security;
 
+import io.tidemark.platform.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
@@ -28,16 +26,13 @@ final class PrivateFiles {
                 ".tmp",
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try {
-            Files.writeString(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.writeString(temporary, content);
             if (Files.exists(path)) {
                 Files.setOwner(temporary, Files.getOwner(path));
             }
-            Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.replaceFile(path, temporary);
         } finally {
             Files.deleteIfExists(temporary);
-        }
-        try (FileChannel channel = FileChannel.open(directory)) {
-            channel.force(true);
         }
     }
 

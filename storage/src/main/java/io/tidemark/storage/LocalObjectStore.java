@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import static io.tidemark.platform.DurableFiles.syncPath;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.tidemark.platform.DiskLimits;
@@ -9,7 +10,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -232,11 +232,5 @@ final class LocalObjectStore implements ObjectStore {
             throw new IllegalArgumentException("An object key must match " + KEY + ", but is '" + key + "'");
         }
         return directory.resolve(key);
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
     }
 }

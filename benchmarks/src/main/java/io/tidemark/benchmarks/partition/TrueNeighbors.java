@@ -6,12 +6,12 @@ import io.tidemark.benchmarks.partition.NeighborSearch.Neighbor;
 import io.tidemark.benchmarks.workload.Tenant;
 import io.tidemark.benchmarks.workload.Workload.QueryLine;
 import io.tidemark.client.Json;
+import io.tidemark.platform.DurableFiles;
 import io.tidemark.text.Embedding;
 import io.tidemark.verifier.reference.ReferenceFilter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +62,7 @@ record TrueNeighbors(List<RecallQuery> queries, List<List<Neighbor>> neighbors) 
     static void writeAtomically(Path file, byte[] content) throws IOException {
         Path temporaryFile = file.resolveSibling(
                 file.getFileName() + "." + ProcessHandle.current().pid());
-        Files.move(Files.write(temporaryFile, content), file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.replaceFile(file, Files.write(temporaryFile, content));
     }
 
     private static List<RecallQuery> generateQueries(PartitionWorkload workload, int queriesPerClass) {

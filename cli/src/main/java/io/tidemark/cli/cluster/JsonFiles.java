@@ -1,10 +1,8 @@
 package io.tidemark.cli.cluster;
 
+import io.tidemark.platform.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -23,13 +21,6 @@ final class JsonFiles {
     }
 
     static void writeAtomically(Path path, Object value) throws IOException {
-        Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
-        Files.write(
-                temporary,
-                MAPPER.writeValueAsBytes(value),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.SYNC);
-        Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.replaceContent(path, MAPPER.writeValueAsBytes(value));
     }
 }

@@ -1,13 +1,10 @@
 package io.tidemark.cli.exporter;
 
+import io.tidemark.platform.DurableFiles;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 
 /** Replaces a file so that a reader, or a crash, sees either the old content or all of the new. */
 public final class AtomicFile {
@@ -27,12 +24,9 @@ public final class AtomicFile {
         }
         Path temporary = Files.createTempFile(directory, "." + target.getFileName(), ".partial");
         temporary.toFile().deleteOnExit();
-        try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE);
-                FileChannel directoryChannel = FileChannel.open(directory)) {
-            T result = content.writeTo(Channels.newOutputStream(channel));
-            channel.force(true);
-            Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
-            directoryChannel.force(true);
+        try (OutputStream output = Files.newOutputStream(temporary)) {
+            T result = content.writeTo(output);
+            DurableFiles.replaceFile(target, temporary);
             return result;
         } finally {
             Files.deleteIfExists(temporary);

@@ -456,12 +456,12 @@ Real processes on a saturated machine, against a separate Python model of writes
 | HTTP | 14,714 pipelined, chunked and half-closed responses beside resets; all 31 scripts of `clients` and `limits` |
 | Attributes | Random filters, sorts and facets, also on data of 0.3.0, 0.4.0 and 0.5.0 |
 
-It found these, and the first three are fixed:
+It found these, and the first four are fixed:
 
 - A load that was stopped and repeated with the same `--load-id` published the first run's rows, although the column options or a file of the same size had changed.
 - A salvage reported a lost bulk-loaded `rows` file only as an empty range of timestamps.
 - In the release archive, `--help`, `verify` and `bench` failed with `NoClassDefFoundError`, because a manifest names the CLI's jar with a version.
-- Open: a load of 300,000 rows of 1 kB with one id exits with a stack trace in a heap of 256 MiB.
+- A load of 300,000 rows of 1 kB with one id exited with a stack trace in a heap of 256 MiB.
 - Open, seen once: 1 of 29 searches failed 2 to 5 s after the kill of a log node. The error was not recorded, and a second run with logging had no such failure.
 
 ## Documents

@@ -10,8 +10,16 @@ import java.util.Arrays;
 
 /** Random access to the content of a {@link Chunk}. Thread-safe. */
 record ChunkReader(Chunk chunk, ByteBuffer content) {
-    /** One input row. Rows of one id apply by input, and then by sequence. */
-    record Row(int inputIndex, long sequence, long commitTs, Operation operation) {}
+    /** One input row, whose operation stays outside the heap until it is read. Rows of one id apply by input, and then by sequence. */
+    record Row(int inputIndex, long sequence, long commitTs, ByteBuffer message) {
+        Operation readOperation() throws IOException {
+            byte[] bytes = new byte[message.capacity()];
+            message.get(0, bytes);
+            CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+            input.enableAliasing(true);
+            return Operation.parseFrom(input);
+        }
+    }
 
     int getRowCount() {
         return chunk.rowCount();
@@ -33,18 +41,15 @@ record ChunkReader(Chunk chunk, ByteBuffer content) {
         return getOffset(row + 1) - getOffset(row);
     }
 
-    Row readRow(int row) throws IOException {
+    Row readRow(int row) {
         int offset = getOffset(row);
         offset += Short.BYTES + content.getShort(offset);
-        byte[] message = new byte[getOffset(row + 1) - offset - 2 * Long.BYTES];
-        content.get(offset + 2 * Long.BYTES, message);
-        CodedInputStream input = UnsafeByteOperations.unsafeWrap(message).newCodedInput();
-        input.enableAliasing(true);
+        int messageOffset = offset + 2 * Long.BYTES;
         return new Row(
                 chunk.inputIndex(),
                 content.getLong(offset),
                 content.getLong(offset + Long.BYTES),
-                Operation.parseFrom(input));
+                content.slice(messageOffset, getOffset(row + 1) - messageOffset));
     }
 
     private int getOffset(int row) {

@@ -153,19 +153,19 @@ final class LoadedSegmentBuilder {
     }
 
     /** Returns the last row of one id that applies. It has the id's highest version, which a row without one leaves in effect. */
-    private Mutation resolveRows(List<Row> rows) {
+    private Mutation resolveRows(List<Row> rows) throws IOException {
         rows.sort(WRITE_ORDER);
         Row last = rows.getFirst();
+        Operation operation = Operation.getDefaultInstance();
         long version = RowSource.NO_VERSION;
         for (Row row : rows) {
-            if (!row.operation().hasVersion()) {
+            Operation candidate = row.readOperation();
+            if (!candidate.hasVersion() || ResolvedMutation.supersedesVersion(candidate, version)) {
                 last = row;
-            } else if (ResolvedMutation.supersedesVersion(row.operation(), version)) {
-                last = row;
-                version = row.operation().getVersion();
+                operation = candidate;
+                version = candidate.hasVersion() ? candidate.getVersion() : version;
             }
         }
-        Operation operation = last.operation();
         return new Mutation(
                 last.commitTs(),
                 collection.getId(),

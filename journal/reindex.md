@@ -33,3 +33,9 @@ command's timestamp; from 0 it would ask for truncated log entries.
 
 The hold spans four sequential commits (the hold, the feed's fresh cut, the copied record and the publication), a read of the log and a fetch.
 That is its lower bound. Without a reindex, a write tests one field, and a fetched row one byte.
+
+## A delayed step
+
+A second reading found a lost write that no run has shown. A paused broker runs an old step after newer ones, so its fence is the latest. If its feed page is
+truncated, it could read states below the timestamp that the command had already reached, write them, and stop before it came to their later changes.
+A step now reads states at or above its own fence. No test forces this order.

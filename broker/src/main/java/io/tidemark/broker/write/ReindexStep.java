@@ -163,12 +163,14 @@ public final class ReindexStep {
                 .forEach(change ->
                         change.record().getOperationsList().forEach(operation -> remainingIds.add(operation.getId())));
         if (!remainingIds.isEmpty()) {
+            // The copy's published_ts is the fence. A delayed step must not read below it, where it could undo a later
+            // step.
             CopyWriter writer = new CopyWriter(services.writes(), copy, deadline);
             services.documents()
                     .visitStates(
                             name,
                             List.copyOf(remainingIds),
-                            SnapshotRequest.createFresh(page.throughTs()),
+                            SnapshotRequest.createFresh(Math.max(page.throughTs(), copy.getPublishedTs())),
                             deadline,
                             state -> {
                                 remainingIds.remove(state.getId());

@@ -264,7 +264,7 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
             int hitCount,
             double share,
             SearchAfter after) {
-        Hits.Builder hits = Hits.newBuilder().setLimit(hitCount);
+        Hits.Builder hits = Hits.newBuilder().setLimit(hitCount).setPartitionShare((float) share);
         int depth = RankDepth.computeDepth(hitCount, share);
         documents.stream()
                 .map(document -> new Candidate(

@@ -199,14 +199,17 @@ public final class CallExecutor {
         }
         Supplier<Hits> hits = batch.addSearch(shallow, call::isAbandoned, call::checkResponseSize);
         return () -> {
-            Hits.Builder described = describeHits(hits.get(), depth, keyword.getHitCount());
+            Hits.Builder described = describeHits(call, hits.get(), depth, keyword.getHitCount());
             return ReaderResponse.newBuilder()
                     .setHits(keyword.hasSort() ? described.setSort(keyword.getSort()) : described);
         };
     }
 
-    private static Hits.Builder describeHits(Hits hits, int depth, int limit) {
-        return hits.toBuilder().setLimit(limit).setIsTruncated(hits.getIdsCount() == depth);
+    private static Hits.Builder describeHits(Call call, Hits hits, int depth, int limit) {
+        return hits.toBuilder()
+                .setLimit(limit)
+                .setPartitionShare((float) call.getPartitionShare())
+                .setIsTruncated(hits.getIdsCount() == depth);
     }
 
     private static StoredDocuments.Builder fetchDocuments(BatchScope batch, FetchRequest fetch, SnapshotScope scope) {
@@ -300,6 +303,7 @@ public final class CallExecutor {
                     .complete(ReaderResponse.newBuilder()
                             .addAllFieldTypes(call.fieldTypes())
                             .setHits(describeHits(
+                                    call.call(),
                                     results.get(i),
                                     call.query().request().getHitCount(),
                                     call.call().getRequest().getVector().getHitCount()))

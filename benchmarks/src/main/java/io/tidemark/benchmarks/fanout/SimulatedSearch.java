@@ -184,7 +184,10 @@ final class SimulatedSearch {
         Comparator<MatchCursor> order = Comparator.comparingDouble(scorer)
                 .reversed()
                 .thenComparing(MatchCursor::getId, ByteString.unsignedLexicographicalComparator());
-        Hits.Builder hits = Hits.newBuilder().setLimit(limit).setIsTruncated(true);
+        Hits.Builder hits = Hits.newBuilder()
+                .setLimit(limit)
+                .setPartitionShare(Math.min(1, (float) cursors.size() / Math.max(1, query.getPartitionCount())))
+                .setIsTruncated(true);
         for (int rank = 0; rank < Math.min(limit, depth * cursors.size()); rank++) {
             MatchCursor best = Collections.min(cursors, order);
             hits.addIds(best.getId())

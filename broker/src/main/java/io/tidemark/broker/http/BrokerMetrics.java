@@ -2,6 +2,7 @@ package io.tidemark.broker.http;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -15,6 +16,7 @@ import io.tidemark.api.proto.Lane;
 import io.tidemark.broker.admission.AdmissionController;
 import io.tidemark.broker.search.RoundCounters;
 import io.tidemark.broker.snapshot.FreshnessProof;
+import io.tidemark.query.DurationCounter;
 import io.tidemark.query.route.HedgePolicy;
 import io.tidemark.query.route.PartitionReplicas;
 import io.tidemark.query.route.ReaderPool;
@@ -24,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +79,14 @@ public final class BrokerMetrics implements AutoCloseable {
                     .tag("lane", laneName)
                     .register(registry);
             HedgePolicy policy = readers.getHedgePolicy(lane);
+            createTimer("tidemark.reader.call", policy.getReaderCalls())
+                    .description("One reader's answer to a batch of searches")
+                    .tag("lane", laneName)
+                    .register(registry);
+            createTimer("tidemark.merged.round", tree.getMergedRounds(lane))
+                    .description("A merger's wait for the slowest reader of a search")
+                    .tag("lane", laneName)
+                    .register(registry);
             FunctionCounter.builder("tidemark.hedges", policy, HedgePolicy::getHedgeCount)
                     .description("Slow reader calls that were duplicated within the budget")
                     .tag("lane", laneName)
@@ -137,6 +148,11 @@ public final class BrokerMetrics implements AutoCloseable {
     @Override
     public void close() {
         registry.close();
+    }
+
+    private static FunctionTimer.Builder<DurationCounter> createTimer(String name, DurationCounter counter) {
+        return FunctionTimer.builder(
+                name, counter, DurationCounter::getEventCount, DurationCounter::getTotalNanos, TimeUnit.NANOSECONDS);
     }
 
     private static double computeLagSeconds(PartitionReplicas replicas, FreshnessProof freshness) {

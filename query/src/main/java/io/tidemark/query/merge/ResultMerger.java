@@ -12,6 +12,7 @@ import java.util.List;
 /**
  * Merges the results of one query on disjoint sets of partitions. The operation is associative, so a reader's threads, mergers
  * and roots apply it in any grouping. A result describes its own order and limit, so no merger decodes a query.
+ * A result for a share of the partitions keeps only its {@link RankDepth}; the grouping then decides only where a ranking is truncated.
  */
 public final class ResultMerger {
 
@@ -97,11 +98,18 @@ public final class ResultMerger {
 
     private static Hits.Builder mergeHits(List<Hits> parts) {
         Hits first = parts.getFirst();
+        float share = 0;
+        for (Hits part : parts) {
+            share = Math.min(1, share + part.getPartitionShare());
+        }
         Ranking<LaneHit> ranking = Ranking.mergeRankings(
                 Lists.transform(parts, ResultMerger::getRanking),
-                first.getLimit(),
+                share == 0 ? first.getLimit() : RankDepth.computeDepth(first.getLimit(), share),
                 LaneHit.getOrder(first.hasSort() ? first.getSort() : null));
-        Hits.Builder merged = Hits.newBuilder().setLimit(first.getLimit()).setIsTruncated(ranking.isTruncated());
+        Hits.Builder merged = Hits.newBuilder()
+                .setLimit(first.getLimit())
+                .setPartitionShare(share)
+                .setIsTruncated(ranking.isTruncated());
         if (first.hasSort()) {
             merged.setSort(first.getSort());
         }

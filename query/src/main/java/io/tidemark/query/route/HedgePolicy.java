@@ -1,5 +1,6 @@
 package io.tidemark.query.route;
 
+import io.tidemark.query.DurationCounter;
 import java.time.Duration;
 
 /** When one lane's slow queries are duplicated, and the retry budget of both levels of the tree. See {@code journal/load-rule.md}. */
@@ -14,6 +15,8 @@ public final class HedgePolicy {
 
     /** A query that just misses a batch waits for two. */
     private static final int MEAN_MULTIPLIER = 2;
+
+    private final DurationCounter readerCalls = new DurationCounter();
 
     // Guarded by this.
     private long meanNanos;
@@ -32,12 +35,18 @@ public final class HedgePolicy {
         return failoverCount;
     }
 
+    /** Returns the times that single readers took for a batch of searches. */
+    public DurationCounter getReaderCalls() {
+        return readerCalls;
+    }
+
     long getDelayNanos() {
         return delayNanos;
     }
 
     /** Updates the delay as TCP updates its retransmission timeout. */
     synchronized void recordResponse(long latencyNanos) {
+        readerCalls.recordDuration(latencyNanos);
         deviationNanos += (Math.abs(latencyNanos - meanNanos) - deviationNanos) / SMOOTHING_DIVISOR;
         meanNanos += (latencyNanos - meanNanos) / SMOOTHING_DIVISOR;
         delayNanos = Math.max(MIN_DELAY_NANOS, MEAN_MULTIPLIER * meanNanos + DEVIATION_MULTIPLIER * deviationNanos);

@@ -22,6 +22,7 @@ final class BatchWindow<T> {
 
     // Guarded by this.
     private List<T> items = new ArrayList<>();
+    private boolean isScheduled;
     private long intervalNanos;
     private long nextDispatchNanos;
 
@@ -42,12 +43,12 @@ final class BatchWindow<T> {
     void addItems(List<T> newItems, long minIntervalNanos) {
         long delayNanos;
         synchronized (this) {
-            boolean isScheduled = !items.isEmpty();
             items.addAll(newItems);
             intervalNanos = Math.max(intervalNanos, minIntervalNanos);
             if (isScheduled || items.isEmpty()) {
                 return;
             }
+            isScheduled = true;
             delayNanos = nextDispatchNanos - scheduler.readNanos();
         }
         if (delayNanos > 0) {
@@ -55,6 +56,19 @@ final class BatchWindow<T> {
         } else {
             dispatchItems();
         }
+    }
+
+    /** Dispatches the items before their time if there are at least {@code minItemCount}. */
+    void dispatchFullBatch(int minItemCount) {
+        List<T> due;
+        synchronized (this) {
+            if (items.size() < minItemCount) {
+                return;
+            }
+            due = items;
+            items = new ArrayList<>();
+        }
+        dispatcher.accept(due);
     }
 
     private long computeNanosToNextTick() {
@@ -65,13 +79,13 @@ final class BatchWindow<T> {
     private void dispatchItems() {
         List<T> due;
         synchronized (this) {
-
             // One unused interval is kept, so that the second lane of a lone hybrid query does not wait.
             long nowNanos = scheduler.readNanos();
             boolean wasIdle = nowNanos - nextDispatchNanos >= intervalNanos;
             nextDispatchNanos = nowNanos + (wasIdle || intervalNanos == 0 ? 0 : computeNanosToNextTick());
             due = items;
             items = new ArrayList<>();
+            isScheduled = false;
             intervalNanos = 0;
         }
         dispatcher.accept(due);

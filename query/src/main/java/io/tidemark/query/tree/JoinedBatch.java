@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.Deadline;
+import io.tidemark.query.DurationCounter;
 import io.tidemark.query.Scheduler;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.batch.QueryBatch;
@@ -31,11 +32,15 @@ final class JoinedBatch implements Scatter.Listener {
 
     private final List<MergeTask> tasks;
     private final List<Query> queries = new ArrayList<>();
+    private final DurationCounter rounds;
     private final Scheduler scheduler;
+    private final long startNanos;
 
-    JoinedBatch(List<MergeTask> tasks, ResultQuota quota, Scheduler scheduler) {
+    JoinedBatch(List<MergeTask> tasks, ResultQuota quota, DurationCounter rounds, Scheduler scheduler) {
         this.tasks = tasks;
+        this.rounds = rounds;
         this.scheduler = scheduler;
+        startNanos = scheduler.readNanos();
         for (MergeTask task : tasks) {
             for (int index = 0; index < task.batch().queryCount(); index++) {
                 queries.add(new Query(
@@ -93,6 +98,9 @@ final class JoinedBatch implements Scatter.Listener {
     @Override
     public void completeQuery(int queryIndex, List<ReaderResponse> parts) {
         Query query = queries.get(queryIndex);
+        if (parts.getFirst().hasHits() || parts.getFirst().hasCandidates()) {
+            rounds.recordDuration(scheduler.readNanos() - startNanos);
+        }
         if (parts.getFirst().getHits().getFacetsCount() == 0) {
             mergeResults(query, parts);
             return;

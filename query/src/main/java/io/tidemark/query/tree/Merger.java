@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.BatchResponse;
+import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.Deadline;
+import io.tidemark.query.DurationCounter;
 import io.tidemark.query.Scheduler;
 import io.tidemark.query.batch.QueryBatch;
 import io.tidemark.query.merge.ResultMerger;
@@ -39,6 +41,9 @@ final class Merger implements BatchTarget {
     private final Queue<MergeTask> localTasks = new ConcurrentLinkedQueue<>();
     private final LongAdder remoteQueryCount = new LongAdder();
 
+    private final DurationCounter keywordRounds = new DurationCounter();
+    private final DurationCounter vectorRounds = new DurationCounter();
+
     private volatile long intervalNanos;
 
     Merger(ReaderRouter router, ScatterRunner runner, Scheduler scheduler, ResultQuota resultQuota) {
@@ -57,6 +62,10 @@ final class Merger implements BatchTarget {
 
     long getRemoteQueryCount() {
         return remoteQueryCount.sum();
+    }
+
+    DurationCounter getRounds(Lane lane) {
+        return lane == Lane.KEYWORD ? keywordRounds : vectorRounds;
     }
 
     /** Takes the batches of one message from another broker. */
@@ -120,7 +129,12 @@ final class Merger implements BatchTarget {
     private void dispatchTasks(List<MergeTask> tasks) {
         Set<BatchTarget> targets = new LinkedHashSet<>();
         for (List<MergeTask> group : JoinedBatch.groupTasks(tasks)) {
-            new JoinedBatch(group, resultQuota, scheduler).startScatter(runner, router, targets);
+            new JoinedBatch(
+                            group,
+                            resultQuota,
+                            getRounds(group.getFirst().batch().scope().lane()),
+                            scheduler)
+                    .startScatter(runner, router, targets);
         }
         targets.forEach(BatchTarget::flushBatches);
     }

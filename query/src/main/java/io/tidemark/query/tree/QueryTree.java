@@ -2,10 +2,12 @@ package io.tidemark.query.tree;
 
 import com.google.common.collect.Lists;
 import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.MergerState;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.Deadline;
+import io.tidemark.query.DurationCounter;
 import io.tidemark.query.Scheduler;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.batch.QueryBatch;
@@ -47,6 +49,12 @@ public final class QueryTree implements AutoCloseable {
      * message for each document.
      */
     private static final int MAX_DIRECT_FETCH_QUERY_COUNT = 48;
+
+    /**
+     * A batch of this size costs each hybrid search about one message, so it need not wait. It then misses a merger's next dispatch
+     * less often, and every query waits for the last merger.
+     */
+    private static final int FULL_BATCH_QUERIES_PER_MERGER = 2;
 
     private final Scheduler scheduler;
     private final ResultQuota resultQuota;
@@ -101,6 +109,11 @@ public final class QueryTree implements AutoCloseable {
         return merger.getRemoteQueryCount();
     }
 
+    /** Returns the times from this merger's dispatch of a search to its slowest reader's result. */
+    public DurationCounter getMergedRounds(Lane lane) {
+        return merger.getRounds(lane);
+    }
+
     /** Returns true if one reader would answer for the whole scope now. */
     public boolean hasSingleReader(BatchScope scope) {
         return !mergerRouter.needsMergers(scope.partitions()) && readerRouter.hasSingleRoute(scope);
@@ -122,6 +135,7 @@ public final class QueryTree implements AutoCloseable {
             dispatchQueries(List.of(query), usesMergers ? mergerRouter : readerRouter);
         } else if (usesMergers) {
             mergerWindow.addItems(List.of(query), computeMergerIntervalNanos());
+            mergerWindow.dispatchFullBatch(FULL_BATCH_QUERIES_PER_MERGER * mergerRouter.countRanges());
         } else if (readerCount <= MAX_UNBATCHED_READER_COUNT || request.hasFetch() || request.getIsProbe()) {
             narrowWindow.addItems(List.of(query), loadIntervalNanos);
         } else {

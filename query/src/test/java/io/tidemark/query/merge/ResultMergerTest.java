@@ -66,6 +66,48 @@ class ResultMergerTest {
         assertThat(completenessOutcomes).hasSize(2);
     }
 
+    /** With a skew, the first merger has more of the top hits than its depth. */
+    @Test
+    void mergersThatKeepTheirDepthGiveAnExactOrATruncatedRanking() {
+        int limit = 100;
+        int partitionCount = 200;
+        int partitionsPerMerger = 20;
+        int depth = RankDepth.computeDepth(limit, 1.0 / partitionCount);
+        for (long seed = 1; seed <= 200; seed++) {
+            RandomGenerator random = new SplittableRandom(seed);
+            boolean isSkewed = seed % 2 == 0;
+            List<LaneHit> allHits = new ArrayList<>();
+            List<ReaderResponse> parts = new ArrayList<>();
+            for (int partition = 0; partition < partitionCount; partition++) {
+                List<Row> rows = new ArrayList<>();
+                float score = isSkewed && partition < partitionsPerMerger ? 102 : 100;
+                for (int rank = 0; rank < 2 * depth; rank++) {
+                    score -= (float) random.nextExponential() + 0.001f;
+                    allHits.add(
+                            new LaneHit(ByteString.copyFromUtf8(partition + "-" + rank), score, 1, SortKey.MISSING));
+                    rows.add(new Row(allHits.getLast(), Value.getDefaultInstance()));
+                }
+                ReaderResponse.Builder part = encodePart(new Part(rows, depth, true, 0), limit, null).toBuilder();
+                part.getHitsBuilder().setPartitionShare(1f / partitionCount);
+                parts.add(part.build());
+            }
+            allHits.sort(createOrder(null));
+
+            List<ReaderResponse> merged = List.copyOf(
+                    Lists.transform(Lists.partition(parts, partitionsPerMerger), ResultMerger::mergeResults));
+            Ranking<LaneHit> ranking =
+                    ResultMerger.getRanking(ResultMerger.mergeResults(merged).getHits());
+
+            assertThat(merged).allMatch(result -> result.getHits().getIdsCount() <= limit / 4);
+            assertThat(ranking.elements())
+                    .isEqualTo(allHits.subList(0, ranking.elements().size()));
+            boolean haveReadersTopHits = ResultMerger.getRanking(
+                            ResultMerger.mergeResults(parts).getHits())
+                    .hasTopElements(limit);
+            assertThat(ranking.hasTopElements(limit)).as("seed %s", seed).isEqualTo(haveReadersTopHits && !isSkewed);
+        }
+    }
+
     @Test
     void keepsTheParallelListsOfCandidatesAligned() throws IOException {
         List<ReaderResponse> parts = IntStream.range(0, 20)

@@ -8,6 +8,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.common.math.Stats;
 import io.tidemark.api.proto.Lane;
 import java.util.Collections;
 import java.util.List;
@@ -204,6 +205,23 @@ class QueryTreeTrafficTest {
     void batchesGrowWithTheLoad() {
         assertThat(measureQueriesPerMessage(20, 1_000)).isLessThan(1.2);
         assertThat(measureQueriesPerMessage(25_000, 100)).isGreaterThan(20);
+    }
+
+    /** The brokers' messages take longer than the mergers wait for them, so a batch that waits for its root's tick misses theirs. */
+    @Test
+    void aFullBatchDoesNotWaitForItsRootsNextDispatch() {
+        cluster.network.brokerRoundTripNanos = SimulatedClock.toNanos(8);
+        cluster.clock.advanceTime(200);
+        for (SimulatedBroker root : cluster.listBrokers().subList(0, 2)) {
+            for (int i = 0; i < 1_400; i++) {
+                root.runTaskLater(
+                        () -> root.startRead(Lane.VECTOR), cluster.clock.random.nextLong(SimulatedClock.toNanos(200)));
+            }
+        }
+        cluster.drainAndCheckIdle();
+
+        // Waiting adds one interval of 10 ms to almost every read.
+        assertThat(Stats.meanOf(cluster.listBrokers().getFirst().latenciesMs)).isLessThan(36);
     }
 
     private double measureQueriesPerMessage(int readsPerSecond, int durationMs) {

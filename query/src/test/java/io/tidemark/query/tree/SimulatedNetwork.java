@@ -27,6 +27,9 @@ final class SimulatedNetwork {
     /** Added to each round trip between a broker and a reader. */
     long readerRoundTripNanos;
 
+    /** Added to each round trip between two brokers. */
+    long brokerRoundTripNanos;
+
     SimulatedNetwork(SimulatedClock clock) {
         this.clock = clock;
     }
@@ -186,6 +189,8 @@ final class SimulatedNetwork {
             long delayNanos = clock.random.nextLong(100_000, clock.random.nextInt(1_000) == 0 ? 20_000_000 : 500_000);
             if (sender instanceof SimulatedReader || receiver instanceof SimulatedReader) {
                 delayNanos += readerRoundTripNanos / 2;
+            } else {
+                delayNanos += brokerRoundTripNanos / 2;
             }
             lastArrivalNanos = Math.max(lastArrivalNanos, clock.readNanos() + delayNanos);
             clock.scheduleEvent(

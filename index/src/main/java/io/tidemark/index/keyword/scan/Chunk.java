@@ -18,8 +18,10 @@ final class Chunk {
     /** For each tile, the lowest sum of a marked row. */
     final int[] cutoffs = new int[MAX_ROW_COUNT / TILE_ROW_COUNT];
 
-    /** The result of {@link TileKernels#transposeColumn}. */
-    final short[] frequencyPairs = new short[MAX_ROW_COUNT / 2];
+    // The arguments of ColumnKernels.addColumn, and the result of TileKernels.transposeBytes.
+    final byte[] columnTable = new byte[ColumnKernels.TABLE_SIZE];
+    final byte[] columnSums = new byte[MAX_ROW_COUNT];
+    final short[] columnPairs = new short[MAX_ROW_COUNT / 2];
     /** A bitmap. */
     final byte[] markedRows = new byte[MAX_ROW_COUNT / Byte.SIZE];
     /** The caller's mask for each word of {@link #markedRows}. */

@@ -25,8 +25,10 @@ final class RangePlan {
 
     private static final int MAX_SUM = 32_700 - MAX_CARRY;
 
-    /** Leaves a {@link GainCurve} its headroom. */
-    private static final int MAX_TERM_SUM = 16_000;
+    /** This many columns share a byte for each row. */
+    static final int COLUMN_GROUP_SIZE = 8;
+    /** The units into which their highest sum is divided. Each column rounds up by at most one. */
+    static final int MAX_COLUMN_UNITS = 254 - COLUMN_GROUP_SIZE;
 
     private static final int TYPICAL_ROWS_PER_DENSE_POSTING = 8;
     /** Visiting all rows, which the first bitmap or column requires. It replaces a second visit of the postings. */
@@ -51,11 +53,8 @@ final class RangePlan {
     private static final double MIN_MARGIN = 0.05;
     private static final double INITIAL_MARGIN = 0.45;
 
-    /** A {@link GainCurve} usually adds at most this share of its term's maximum score to a bound. */
-    private static final double COLUMN_EXCESS = 0.03;
-
-    /** It adds this much more if columns decide the ranking, because the best rows then have high frequencies. */
-    private static final double DOMINANT_COLUMN_EXCESS = 0.2;
+    /** The units that rounding usually adds to a column's summand, with a margin. */
+    private static final double TYPICAL_COLUMN_ROUNDING = 0.7;
 
     private static final byte CLOSED = 0;
     private static final byte HALF_OPEN = 1;
@@ -75,6 +74,10 @@ final class RangePlan {
     final int[] denseTerms;
 
     int denseCount;
+    /** Those of them that have a column. */
+    final int[] columnTerms;
+
+    int columnCount;
     int addedCost;
     /** An upper bound of the sums. */
     int maxSum;
@@ -84,8 +87,7 @@ final class RangePlan {
 
     private int lookupTermCount;
 
-    // The sums of the maximum scores of all terms, and of those whose column is added.
-    private double totalScore;
+    /** The sum of the maximum scores of the terms whose column is added. */
     private double columnScore;
 
     private final Bm25 bm25;
@@ -121,6 +123,7 @@ final class RangePlan {
         countedListTerms = new int[termCount + 1];
         singleListTerms = new int[termCount + 1];
         denseTerms = new int[termCount];
+        columnTerms = new int[termCount];
         lookupTerms = new int[termCount + 1];
         states = new byte[termCount];
         maxScores = new double[termCount];
@@ -162,7 +165,7 @@ final class RangePlan {
         maxSum = 0;
         denseCount = 0;
         lookupTermCount = -1;
-        totalScore = openScore;
+        columnCount = 0;
         columnScore = 0;
         tiers = tierOrder.getTiers(postings, range);
         for (int tier : tiers) {
@@ -193,29 +196,34 @@ final class RangePlan {
         maxSum -= assumedSum;
     }
 
-    /** Scales the weights so that no sum overflows. Each term rounds up by at most 2. */
+    /** Scales the weights so that no sum overflows. Each term rounds up by at most 2, and a column also by its unit. */
     private void computeScale(@Nullable Postings[] postings, LengthRange range) {
         float maxNorm = bm25.approximateNorm((float) range.maxLength());
         double total = 0;
         double saturatedTotal = 0;
-        double maxTermTotal = 0;
+
         double maxIdf = 0;
         for (int i = 0; i < presentCount; i++) {
-            int maxFrequency = Objects.requireNonNull(postings[presentTerms[i]]).getMaxFrequency(range);
+            Postings termPostings = Objects.requireNonNull(postings[presentTerms[i]]);
+            int maxFrequency = termPostings.getMaxFrequency(range);
             double idf = bm25.getIdf(presentTerms[i]);
             double termTotal = idf * Gains.computeGain(maxFrequency, maxNorm);
 
             maxGains[presentTerms[i]] = termTotal;
-            total += termTotal;
-            saturatedTotal += termTotal * ((maxFrequency + 1) >>> 7);
-            maxTermTotal = Math.max(maxTermTotal, termTotal);
+            boolean hasColumn = termPostings.hasColumn(range);
+            double paddedTotal =
+                    hasColumn ? termTotal * (1 + (double) COLUMN_GROUP_SIZE / MAX_COLUMN_UNITS) : termTotal;
+            total += paddedTotal;
+            saturatedTotal += hasColumn || maxFrequency == Postings.SATURATED_FREQUENCY ? paddedTotal : 0;
+
             maxIdf = Math.max(maxIdf, idf);
         }
-        // A gain is at most its frequency, which bounds the sum of a row that is shorter than a long query.
+        // An unsaturated gain of a list is at most its frequency, which bounds the sum of a row that is shorter than a
+        // long query.
         double maxTotal = Math.min(total, maxIdf * range.maxLength() + saturatedTotal);
         int rounding = 2 * presentCount + (maxTotal < total ? range.maxLength() : 0);
         scale = Math.max((MAX_SUM - 2 * presentCount) / total, (MAX_SUM - rounding) / maxTotal);
-        scale = Math.min(scale, MAX_TERM_SUM / maxTermTotal);
+
         inverseScale = 1 / scale;
     }
 
@@ -272,6 +280,7 @@ final class RangePlan {
 
             if (postings.hasColumn(range)) {
                 columnScore += maxScores[term];
+                columnTerms[columnCount++] = term;
             } else if (postings.hasBitmap(range) || postings.getSingleListSize(range) > 0) {
                 states[term] = HALF_OPEN;
                 assumedSum += getSingleWeight(term);
@@ -308,9 +317,9 @@ final class RangePlan {
         return lookupTermCount;
     }
 
-    /** Returns about how much rounding and the curves of columns raise a bound. */
+    /** Returns about how much rounding and the units of columns raise a bound. */
     float getTypicalExcess() {
-        double columnExcess = COLUMN_EXCESS + DOMINANT_COLUMN_EXCESS * columnScore / totalScore;
+        double columnExcess = TYPICAL_COLUMN_ROUNDING * Math.min(columnCount, COLUMN_GROUP_SIZE) / MAX_COLUMN_UNITS;
         return (float) (presentCount * scorePerSum / 4 + columnExcess * columnScore);
     }
 
@@ -319,7 +328,7 @@ final class RangePlan {
     }
 
     boolean hasColumns() {
-        return columnScore > 0;
+        return columnCount > 0;
     }
 
     boolean isHalfOpen(int term) {

@@ -17,7 +17,7 @@ final class RangeScanner {
     /** A mask with a lower share of the rows supplies the candidates. */
     private static final double MAX_LISTED_MASK_SHARE = 1.0 / 256;
 
-    /** The columns of each chunk have the curves of its own lengths. */
+    /** The columns of each chunk have the gains of its own lengths. */
     private static final int MIN_CHUNK_COUNT = 4;
 
     private final ScanBuffers buffers;

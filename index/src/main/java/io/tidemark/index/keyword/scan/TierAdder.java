@@ -1,10 +1,12 @@
 package io.tidemark.index.keyword.scan;
 
 import io.tidemark.index.keyword.postings.DecodedPostings;
+import io.tidemark.index.keyword.postings.Gains;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.MappedPostings;
 import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.memory.Prefetcher;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -80,20 +82,36 @@ final class TierAdder {
 
     /** Adds the columns to the tiles of offsets [start, end). */
     void addColumns(@Nullable Postings[] postings, LengthRange range, int start, int end) {
-        float maxNorm = bm25.approximateNorm(range.getMaxLength(Math.min(end, range.rowCount()) - 1));
-        for (int i = 0; i < plan.denseCount; i++) {
-            int term = plan.denseTerms[i];
-            if (postings[term] instanceof MappedPostings mapped && mapped.hasColumn(range)) {
-                GainCurve curve = GainCurve.createCurve(plan.getWeight(term), maxNorm, mapped.getMaxFrequency(range));
-                TileKernels.transposeColumn(
-                        mapped.getSingleAddress(range),
-                        Long.SIZE * range.getWordCount(),
-                        start,
-                        end,
-                        buffers.chunk.frequencyPairs);
-                TileKernels.addColumn(buffers.chunk.frequencyPairs, start, end, curve, buffers.sums);
-            }
+        for (int first = 0; first < plan.columnCount; first += RangePlan.COLUMN_GROUP_SIZE) {
+            int unit = sumColumns(postings, range, start, end, first);
+            TileKernels.transposeBytes(buffers.chunk.columnSums, end - start, buffers.chunk.columnPairs);
+            TileKernels.addBytes(buffers.chunk.columnPairs, start, end, unit, buffers.sums);
         }
+    }
+
+    /** Writes the sums of the group of columns from {@code firstColumn} to the chunk, and returns their unit. */
+    private int sumColumns(@Nullable Postings[] postings, LengthRange range, int start, int end, int firstColumn) {
+        float maxNorm = bm25.approximateNorm(range.getMaxLength(Math.min(end, range.rowCount()) - 1));
+        int endColumn = Math.min(plan.columnCount, firstColumn + RangePlan.COLUMN_GROUP_SIZE);
+        float maxSum = 0;
+        for (int i = firstColumn; i < endColumn; i++) {
+            int term = plan.columnTerms[i];
+            maxSum += plan.getWeight(term)
+                    * Gains.computeGain(Objects.requireNonNull(postings[term]).getMaxFrequency(range), maxNorm);
+        }
+        int unit = (int) (maxSum / RangePlan.MAX_COLUMN_UNITS) + 1;
+        int storedRowCount = Math.min(end, Long.SIZE * range.getWordCount()) - start;
+        Chunk chunk = buffers.chunk;
+        Arrays.fill(chunk.columnSums, 0, end - start, (byte) 0);
+        for (int i = firstColumn; i < endColumn; i++) {
+            int term = plan.columnTerms[i];
+            MappedPostings column = (MappedPostings) Objects.requireNonNull(postings[term]);
+            ColumnKernels.fillTable(
+                    plan.getWeight(term) / (float) unit, maxNorm, column.getMaxFrequency(range), chunk.columnTable);
+            ColumnKernels.addColumn(
+                    column.getSingleAddress(range) + start, storedRowCount, chunk.columnTable, chunk.columnSums);
+        }
+        return unit;
     }
 
     private void prefetchLists(@Nullable Postings[] postings, LengthRange range) {

@@ -73,21 +73,19 @@ final class TileKernels {
     }
 
     /**
-     * Copies rows [startRow, endRow) of a column to {@code pairs} in the order of the tiles: a short has the frequencies for an
-     * even plane and the next one. The rows from {@code columnSize}, a multiple of 64, repeat earlier ones.
+     * Copies the leading {@code rowCount} bytes to {@code pairs} in the order of the tiles: a short has the bytes for an even
+     * plane and the next one.
      */
-    static void transposeColumn(long address, int columnSize, int startRow, int endRow, short[] pairs) {
+    static void transposeBytes(byte[] bytes, int rowCount, short[] pairs) {
         int vectorBytes = LONGS.vectorByteSize();
-        int lastRow = columnSize - vectorBytes;
-        for (int row = startRow; row < endRow; row += Byte.SIZE * LANES) {
-            LongVector a =
-                    LongVector.fromMemorySegment(LONGS, ALL, toOffset(address + Math.min(lastRow, row)), LITTLE_ENDIAN);
-            LongVector b = LongVector.fromMemorySegment(
-                    LONGS, ALL, toOffset(address + Math.min(lastRow, row + vectorBytes)), LITTLE_ENDIAN);
-            LongVector c = LongVector.fromMemorySegment(
-                    LONGS, ALL, toOffset(address + Math.min(lastRow, row + 2 * vectorBytes)), LITTLE_ENDIAN);
-            LongVector d = LongVector.fromMemorySegment(
-                    LONGS, ALL, toOffset(address + Math.min(lastRow, row + 3 * vectorBytes)), LITTLE_ENDIAN);
+        for (int row = 0; row < rowCount; row += Byte.SIZE * LANES) {
+            LongVector a = ByteVector.fromArray(LONG_BYTES, bytes, row).reinterpretAsLongs();
+            LongVector b =
+                    ByteVector.fromArray(LONG_BYTES, bytes, row + vectorBytes).reinterpretAsLongs();
+            LongVector c = ByteVector.fromArray(LONG_BYTES, bytes, row + 2 * vectorBytes)
+                    .reinterpretAsLongs();
+            LongVector d = ByteVector.fromArray(LONG_BYTES, bytes, row + 3 * vectorBytes)
+                    .reinterpretAsLongs();
             // Two rounds of swaps transpose the 4 by 4 shorts that the vectors have in each lane.
             LongVector lowAc = a.and(LOW_INT).or(c.lanewise(LSHL, Integer.SIZE));
             LongVector lowBd = b.and(LOW_INT).or(d.lanewise(LSHL, Integer.SIZE));
@@ -97,7 +95,7 @@ final class TileKernels {
                     lowAc.lanewise(LSHR, Short.SIZE).lanewise(XOR, lowBd).and(EVEN_SHORTS);
             LongVector highSwap =
                     highAc.lanewise(LSHR, Short.SIZE).lanewise(XOR, highBd).and(EVEN_SHORTS);
-            int index = (((row - startRow) & -TILE_ROW_COUNT) >>> 1) + ((row >>> 3) & (PLANE_SHORTS - 1));
+            int index = ((row & -TILE_ROW_COUNT) >>> 1) + ((row >>> 3) & (PLANE_SHORTS - 1));
             lowAc.lanewise(XOR, lowSwap.lanewise(LSHL, Short.SIZE))
                     .reinterpretAsShorts()
                     .rearrange(TRANSPOSE)
@@ -117,34 +115,27 @@ final class TileKernels {
         }
     }
 
-    /** Adds the curve's value for each frequency that {@link #transposeColumn} has written. */
-    static void addColumn(short[] pairs, int startRow, int endRow, GainCurve curve, int[] tiles) {
-        ShortVector zero = IntVector.fromArray(INTS, ZEROS, 0).reinterpretAsShorts();
-        ShortVector factor1 = zero.or((short) curve.factor1());
-        ShortVector factor2 = zero.or((short) curve.factor2());
-        ShortVector factor4 = zero.or((short) curve.factor4());
-        ShortVector lastFactor = zero.or((short) curve.lastFactor());
-        ShortVector lastFrequency = zero.or((short) curve.lastFrequency());
-        ShortVector maximum = zero.or((short) curve.maximum());
+    /** Adds {@code factor} times each unsigned byte that {@link #transposeBytes} has written. */
+    static void addBytes(short[] pairs, int startRow, int endRow, int factor, int[] tiles) {
+        ShortVector factors =
+                IntVector.fromArray(INTS, ZEROS, 0).reinterpretAsShorts().or((short) factor);
+        IntVector lowBytes = IntVector.fromArray(INTS, ZEROS, 0).or(0x00FF_00FF);
         for (int i = 0; i < (endRow - startRow) / 2; i += LANES) {
             IntVector pair = ShortVector.fromArray(SHORTS, pairs, i).reinterpretAsInts();
-            int evenIndex = startRow / 2 + (i & -PLANE_SHORTS) + ((i & (PLANE_SHORTS - 1)) >>> 1);
-            for (int parity = 0; parity < 2; parity++) {
-                ShortVector frequencies = pair.lanewise(LSHR, Byte.SIZE * parity)
-                        .reinterpretAsShorts()
-                        .and((short) 0xFF);
-                int index = evenIndex + PLANE_INTS * parity;
-                frequencies
-                        .min((short) 1)
-                        .mul(factor1)
-                        .add(frequencies.min((short) 2).mul(factor2))
-                        .add(frequencies.min((short) 4).mul(factor4))
-                        .add(frequencies.min(lastFrequency).mul(lastFactor))
-                        .min(maximum)
-                        .reinterpretAsInts()
-                        .add(IntVector.fromArray(INTS, tiles, index))
-                        .intoArray(tiles, index);
-            }
+            int index = startRow / 2 + (i & -PLANE_SHORTS) + ((i & (PLANE_SHORTS - 1)) >>> 1);
+            pair.and(lowBytes)
+                    .reinterpretAsShorts()
+                    .mul(factors)
+                    .reinterpretAsInts()
+                    .add(IntVector.fromArray(INTS, tiles, index))
+                    .intoArray(tiles, index);
+            pair.lanewise(LSHR, Byte.SIZE)
+                    .and(lowBytes)
+                    .reinterpretAsShorts()
+                    .mul(factors)
+                    .reinterpretAsInts()
+                    .add(IntVector.fromArray(INTS, tiles, index + PLANE_INTS))
+                    .intoArray(tiles, index + PLANE_INTS);
         }
     }
 

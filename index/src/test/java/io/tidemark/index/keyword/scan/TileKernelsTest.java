@@ -111,36 +111,50 @@ public class TileKernelsTest extends KernelTestBase {
     }
 
     @Test
-    void columnSummandsEqualTheCurveAndBoundTheExactGainAtAnyWeight() {
+    void addsScaledBytesToTheirRows() {
+        for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+            int factor = drawInteger(1, MAX_SUMMAND / 255);
+            byte[] bytes = drawBytes(ROW_COUNT - START_ROW, Byte.MIN_VALUE, Byte.MAX_VALUE);
+            int[] expected = drawIntegers(ROW_COUNT, 0, MAX_SUMMAND);
+            int[] sums = convertToTiles(expected);
+            short[] pairs = new short[ROW_COUNT / 2];
+
+            TileKernels.transposeBytes(bytes, bytes.length, pairs);
+            TileKernels.addBytes(pairs, START_ROW, ROW_COUNT, factor, sums);
+
+            for (int i = 0; i < bytes.length; i++) {
+                expected[START_ROW + i] += factor * Byte.toUnsignedInt(bytes[i]);
+            }
+            assertThat(sums).isEqualTo(convertToTiles(expected));
+        }
+    }
+
+    @Test
+    void columnSummandsBoundTheExactGainWithinOneUnitAtAnyWeight() {
+        byte[] table = new byte[ColumnKernels.TABLE_SIZE];
         for (int trial = 0; trial < 5 * TRIAL_COUNT; trial++) {
             int maxFrequency = drawInteger(1, Postings.SATURATED_FREQUENCY);
             float norm = Gains.BASE_NORM + (float) Math.pow(10, random.nextDouble(-6, 5));
-            double maxSummand = MAX_SUMMAND * Math.pow(10, -random.nextDouble(random.nextBoolean() ? 2 : 14));
+            double maxSummand =
+                    RangePlan.MAX_COLUMN_UNITS * Math.pow(10, -random.nextDouble(random.nextBoolean() ? 1 : 14));
             float weight = (float) (maxSummand / computeGain(maxFrequency, norm));
-            GainCurve curve = GainCurve.createCurve(weight, norm, maxFrequency);
             byte[] frequencies = drawBytes(ROW_COUNT, 0, maxFrequency);
-            int[] expected = drawIntegers(ROW_COUNT, 0, MAX_SUMMAND);
-            int[] sums = convertToTiles(expected);
+            byte[] initialSums = drawBytes(ROW_COUNT, 0, RangePlan.COLUMN_GROUP_SIZE);
+            byte[] sums = initialSums.clone();
 
-            short[] pairs = new short[ROW_COUNT / 2];
-            TileKernels.transposeColumn(copyToAddress(frequencies), ROW_COUNT, START_ROW, ROW_COUNT, pairs);
-            TileKernels.addColumn(pairs, START_ROW, ROW_COUNT, curve, sums);
+            ColumnKernels.fillTable(weight, norm, maxFrequency, table);
+            ColumnKernels.addColumn(copyToAddress(frequencies), ROW_COUNT, table, sums);
 
-            for (int row = START_ROW; row < ROW_COUNT; row++) {
+            for (int row = 0; row < ROW_COUNT; row++) {
                 int frequency = frequencies[row];
-                int summand = Math.min(
-                        curve.maximum(),
-                        curve.factor1() * Math.min(frequency, 1)
-                                + curve.factor2() * Math.min(frequency, 2)
-                                + curve.factor4() * Math.min(frequency, 4)
-                                + curve.lastFactor() * Math.min(frequency, curve.lastFrequency()));
-                // The factor allows for the rounding of float32.
-                assertThat((double) summand)
-                        .as("%s", curve)
-                        .isGreaterThanOrEqualTo(weight * computeGain(frequency, norm) * (1 - 1e-6));
-                expected[row] += summand;
+                int boundedFrequency = frequency < table.length - 1 ? frequency : maxFrequency;
+                // The factors allow for the rounding of float32.
+                assertThat((double) Byte.toUnsignedInt(sums[row]) - initialSums[row])
+                        .as("frequency %s, weight %s, norm %s", frequency, weight, norm)
+                        .isBetween(
+                                weight * computeGain(frequency, norm) * (1 - 1e-6),
+                                weight * computeGain(boundedFrequency, norm) * (1 + 1e-6) + Integer.signum(frequency));
             }
-            assertThat(sums).isEqualTo(convertToTiles(expected));
         }
     }
 

@@ -70,13 +70,15 @@ class SalvageTest {
         store = cluster.getDirectory().resolve("objects");
         client.setIndexingPaused(true);
         COLLECTIONS.forEach(name -> client.createCollection(name, 1));
-        writeDocuments("old", 5L, "old", "deletedInLoss", "unversionedLater");
+        writeDocuments("old", 5L, "old", "deletedInLoss", "unversionedLater", "patchedInLoss");
         var _ = flushSegments();
-        writeDocuments("lost", 7L, "lost", "replacedLater", "staleUnflushed", "patchedUnflushed");
+        writeDocuments("lost", 7L, "lost", "replacedLater", "staleUnflushed", "patchedUnflushed", "patchedLater");
+        writeRequest(WriteRequest.ofPatches(List.of(new Patch("patchedInLoss", Map.of("open", true)))));
         writeRequest(WriteRequest.ofVersionedDeletes(List.of(new VersionedDelete("deletedInLoss", 8))));
         List<SegmentInfo> lostSegments = flushSegments();
         writeDocuments("new", 9L, "replacedLater", "new");
         writeDocuments("new", null, "unversionedLater", "unversioned", "deletedUnflushed");
+        writeRequest(WriteRequest.ofPatches(List.of(new Patch("patchedLater", Map.of("open", true)))));
         var _ = flushSegments();
         waitForLogTruncation();
         writeDocuments("stale", 6L, "staleUnflushed", "replacedLater");
@@ -115,8 +117,9 @@ class SalvageTest {
     }
 
     private void verifyLostText(Map<String, Entry> expected, String output) throws IOException {
-        List<String> lostIds = List.of("lost", "patchedUnflushed", "staleUnflushed");
-        lostIds.forEach(id -> expected.put(id, new Entry(null, 6L)));
+        List<String> lostIds = List.of("lost", "patchedInLoss", "patchedUnflushed", "staleUnflushed");
+        lostIds.forEach(id -> expected.put(id, new Entry(null, id.equals("patchedInLoss") ? 4L : 6L)));
+        expected.put("patchedLater", new Entry(new Document("patchedLater", "lost", Map.of("open", true)), 7L));
         expected.put("old", new Entry(new Document("old", "old"), 5L));
         expected.put("unversionedLater", new Entry(new Document("unversionedLater", "new"), 5L));
         expected.put("deletedInLoss", new Entry(null, 8L));
@@ -127,7 +130,10 @@ class SalvageTest {
     }
 
     private void verifyLostRows(Map<String, Entry> expected, String output) {
+        // Only the lost rows file had this document's version.
+        expected.put("patchedLater", new Entry(new Document("patchedLater", "lost", Map.of("open", true)), null));
         Map<String, Entry> uncertain = Map.of(
+                "patchedInLoss", new Entry(new Document("patchedInLoss", "old"), 5L),
                 "old", new Entry(new Document("old", "old"), 5L),
                 "deletedInLoss", new Entry(new Document("deletedInLoss", "old"), 5L),
                 "unversionedLater", new Entry(new Document("unversionedLater", "new"), 5L),

@@ -205,6 +205,27 @@ class SegmentLossTest extends RepairFixture {
         AWAIT.until(() -> listLostSegments().equals(List.of(upserts, patches)));
     }
 
+    @Test
+    void rebuildsTheIndexFileOfPatchedDocumentsWhoseUpsertsAreLost() throws Exception {
+        SegmentInfo upserts = flushSegment(1000, createUpsert(1));
+        truncateLog();
+        SegmentInfo patches = flushSegment(0, createPatch(1));
+        List<StoredDocument> expected = cluster.readDocuments(0, patches.getThroughTs());
+        byte[] text = Files.readAllBytes(getObject(upserts, "text"));
+        deleteCopies();
+        Files.delete(getObject(upserts, "text"));
+        Files.delete(getObject(patches, "vec"));
+        startIndexer();
+
+        AWAIT.untilAsserted(() -> assertThat(DamagedSegment.listSegments(controller))
+                .allMatch(DamagedSegment::isLost)
+                .extracting(DamagedSegment::info)
+                .containsExactly(upserts));
+        Files.write(getObject(upserts, "text"), text);
+        AWAIT.until(this::isStoreValid);
+        assertThat(cluster.readDocuments(0, patches.getThroughTs())).isNotEmpty().isEqualTo(expected);
+    }
+
     /** The log has the removed documents, and so has the copy. A replay of either would revive them. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

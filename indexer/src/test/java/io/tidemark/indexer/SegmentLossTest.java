@@ -223,7 +223,9 @@ class SegmentLossTest extends RepairFixture {
                 .containsExactly(upserts));
         Files.write(getObject(upserts, "text"), text);
         AWAIT.until(this::isStoreValid);
-        assertThat(cluster.readDocuments(0, patches.getThroughTs())).isNotEmpty().isEqualTo(expected);
+        assertThat(cluster.readDocuments(0, patches.getThroughTs()))
+                .isNotEmpty()
+                .isEqualTo(expected);
     }
 
     /** The log has the removed documents, and so has the copy. A replay of either would revive them. */

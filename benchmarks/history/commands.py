@@ -1,0 +1,175 @@
+"""Runs the operator's commands during a history, with faults at their critical phases."""
+
+import itertools
+import json
+import re
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import corpus
+from clients import COLLECTIONS
+from cluster import INITIAL_PARTITION_COUNT
+from proxy import BrokerProxy
+
+
+class Operator:
+    def __init__(self, launcher, directory, clients, injector, has_faults):
+        self.launcher = launcher
+        self.directory = directory
+        self.clients = clients
+        self.injector = injector
+        self.has_faults = has_faults
+        self.cluster, self.recorder, self.generator = injector.cluster, injector.recorder, injector.generator
+        self.command_ids = itertools.count()
+        self.partition_count = INITIAL_PARTITION_COUNT
+        self.catch_up_started = threading.Event()
+        self.proxies = [BrokerProxy(url, self.catch_up_started.set) for url in self.cluster.urls]
+        self.processes = []
+
+    def start_command(self, *arguments, urls=None):
+        """Returns the process and its event."""
+        arguments = [*map(str, arguments), "--url", ",".join(urls or self.cluster.urls)]
+        if arguments[0] in ("bulk-load", "reindex", "recover"):
+            arguments += ["--temporary-directory", str(self.directory / "temporary")]
+        path = self.directory / "commands" / f"{next(self.command_ids)}-{arguments[0]}.log"
+        with path.open("w") as output:
+            self.processes.append(subprocess.Popen([self.launcher, *arguments], stdout=output, stderr=output))
+        return self.processes[-1], self.recorder.add_event("command", arguments=arguments, output_file=str(path))
+
+    def finish_command(self, process, event):
+        process.wait(600)
+        with Path(event["output_file"]).open() as output:
+            event.update(exit_status=process.returncode, output=output.read(), end=time.monotonic())
+        last_line = event["output"].strip().rpartition("\n")[2]
+        duration_s = event["end"] - event["start"]
+        print(f"{event['arguments'][0]}: exit {process.returncode} after {duration_s:.1f} s: {last_line}")
+        if process.returncode > 0 and not self.has_faults:
+            self.recorder.report_violation("I2", f"{event['arguments']} failed without a fault: {last_line}")
+        return event
+
+    def disturb_command(self, process, event, max_delay_s):
+        """Kills the command or injects a node's fault after a random delay, or does neither."""
+        action = self.generator.choice(["none", "kill", "fault", "fault"]) if self.has_faults else "none"
+        if action != "none":
+            time.sleep(self.generator.random() * max_delay_s)
+        if action == "kill":
+            process.kill()
+        elif action == "fault":
+            self.injector.inject_fault(*self.injector.choose_fault(), during=event["arguments"][0])
+        return self.finish_command(process, event)
+
+    def start_bulk_load(self, name, schema, document_count, partition_count):
+        """Loads rows with repeated ids, versions and deletes. `schema` is the collection whose settings it takes."""
+        rows, has_versions = [], self.generator.random() < 0.5
+        for index in range(document_count * 21 // 20):
+            number = index if index < document_count else self.generator.randrange(document_count)
+            row = corpus.generate_document(self.generator, schema, f"d{number}")
+            if self.generator.random() < 0.03:
+                row = {"id": row["id"], "deleted": True}
+            rows.append(row | ({"version": self.generator.randrange(5)} if has_versions else {}))
+        path = self.directory / "temporary" / "rows.ndjson"
+        path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+        self.recorder.add_event("load", collection=name, rows=rows)
+        arguments = ["--deleted-column", "deleted", "--partitions", partition_count]
+        arguments += ["--version-column", "version"] if has_versions else []
+        if schema in corpus.VECTOR_DIMENSIONS:
+            arguments += ["--vector-column", "vector", "--vector-dimensions", corpus.VECTOR_DIMENSIONS[schema]]
+        return self.start_command("bulk-load", "--collection", name, *arguments, path)
+
+    def load_initial_collections(self):
+        """With 3 of 4 partitions each, one of the collections wraps."""
+        for name in COLLECTIONS:
+            self.finish_command(*self.start_bulk_load(name, name, self.clients.document_count, 3))
+            self.recorder.record_until_success("describe", name, None)
+        self.recorder.send_request("PUT", "/v1/collections/defaults", {})
+
+    def read_static_collection(self, name, schema, command, **fields):
+        """Reads and drops a collection that no client writes. It may be absent only if its command failed."""
+        description = self.recorder.record_until_success("describe", name, None, may_be_absent=True, **fields)
+        if description["status"] != 200:
+            if command["exit_status"] == 0:
+                self.recorder.report_violation("O42", f"{name} is unreadable after its command: {description}")
+            return
+        self.clients.scan_collection(name, **fields)
+        for _ in range(25):
+            request = corpus.generate_search(self.generator, schema) | {"timeout_ms": 5000}
+            self.recorder.record_until_success("search", name, request, **fields)
+        self.recorder.send_request("DELETE", f"/v1/collections/{name}")
+
+    def run_bulk_load(self):
+        name, schema = f"loaded-{next(self.command_ids)}", self.generator.choice(COLLECTIONS)
+        started = self.start_bulk_load(name, schema, 8000, self.generator.randint(1, self.partition_count))
+        self.read_static_collection(name, schema, self.disturb_command(*started, max_delay_s=10))
+
+    def start_backup(self):
+        return self.start_command(
+            "backup", "--object-store", self.cluster.object_store, "--to", self.directory / "backup"
+        )
+
+    def recover_backup(self, backup, collection):
+        if backup["exit_status"] != 0:
+            return
+        timestamp = int(re.search(r"Backed up every write through commit_ts (\d+)", backup["output"])[1])
+        backup["backup_ts"] = timestamp
+        name = f"recovered-{next(self.command_ids)}"
+        arguments = ["--object-store", self.directory / "backup", "--collection", collection, "--as", name]
+        recovery = self.disturb_command(*self.start_command("recover", *arguments), max_delay_s=10)
+        self.read_static_collection(name, collection, recovery, original=collection, original_ts=timestamp)
+
+    def run_backup(self):
+        self.recover_backup(
+            self.disturb_command(*self.start_backup(), max_delay_s=4), self.generator.choice(COLLECTIONS)
+        )
+
+    def run_set_partitions(self):
+        count = self.partition_count + self.generator.randint(1, 3)
+        command = self.disturb_command(*self.start_command("set-partitions", count), max_delay_s=2)
+        self.injector.wait_for_recovery()
+        self.partition_count = self.cluster.get_status()["partition_count"]
+        if command["exit_status"] == 0 and self.partition_count != count:
+            self.recorder.report_violation("set-partitions", f"Set {count}, but the count is {self.partition_count}")
+        status, response = self.recorder.send_request("PUT", "/v1/collections/defaults", {})
+        if 400 <= status < 429:
+            self.recorder.report_violation("A5", f"A repeated PUT without partitions got {response}")
+
+    def run_reindex(self):
+        collection = self.generator.choice(COLLECTIONS)
+        arguments = ["--partitions", self.generator.randint(1, self.partition_count)]
+        arguments += ["--analyzer", self.generator.choice(["multilingual", "multilingual_english", "english"])]
+        actions = ["none", "kill", "pause", "fault", "fault", "fault", "fault"] if self.has_faults else ["none"]
+        action, phase = self.generator.choice(actions), self.generator.choice(["catch_up", "hold", "hold"])
+        fault = self.injector.choose_fault()
+        self.catch_up_started.clear()
+        urls = [proxy.url for proxy in self.proxies]
+        process, event = self.start_command("reindex", "--collection", collection, *arguments, urls=urls)
+        while process.poll() is None and not self.catch_up_started.wait(0.1):
+            pass
+        backup = self.start_backup() if self.generator.random() < 0.25 else None
+        time.sleep(self.generator.random() * 0.5)
+        while phase == "hold" and process.poll() is None and not self.clients.is_write_stalled(collection):
+            time.sleep(0.005)
+        if process.poll() is None:
+            event.update(action=action, phase=phase)
+            if action == "kill":
+                process.kill()
+            elif action == "pause":
+                process.send_signal(signal.SIGSTOP)
+                time.sleep(self.generator.random() * 15)
+                process.send_signal(signal.SIGCONT)
+            elif action == "fault":
+                self.injector.inject_fault(*fault, during=f"reindex {phase}")
+        self.finish_command(process, event)
+        event["description"] = self.recorder.record_until_success("describe", collection, None)["response"]
+        if backup:
+            self.recover_backup(self.finish_command(*backup), collection)
+
+    def run_fault(self):
+        if self.has_faults:
+            self.injector.inject_fault(*self.injector.choose_fault())
+
+    def kill_commands(self):
+        for process in self.processes:
+            process.kill()

@@ -111,6 +111,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [CPU quotas in containers](cpu-quotas.md)
 - [Stalled HTTP clients](stalled-clients.md)
 - [A node's JVM options](jvm-options.md)
+- [The whole API in one process](dev-mode.md)
 - [Stopping and starting a node](warm-start.md)
 
 ## Interfaces

@@ -80,7 +80,8 @@ public final class Broker implements AutoCloseable {
             Thread.ofPlatform().name("broker-refresh").daemon().factory());
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task catches its failures, and close() ends it.
-    private Broker(NodeContext context, ControllerClient controller, LogClient log, int emptySearchCount)
+    private Broker(
+            NodeContext context, ControllerClient controller, LogClient log, int emptySearchCount, boolean warmsUp)
             throws IOException {
         NodeConfig config = context.getConfig();
         view = controller.getView();
@@ -134,7 +135,7 @@ public final class Broker implements AutoCloseable {
                 selector::checkReady,
                 () -> view.getLatestCut().getManifestVersion(),
                 Ticker.systemTicker(),
-                warmUp::isNeeded,
+                () -> warmsUp && warmUp.isNeeded(),
                 warmUp::startRequests,
                 readPathWarmUp::startRequests);
         WriteService writes = new WriteService(view, log, collections, readers, admission);
@@ -194,9 +195,15 @@ public final class Broker implements AutoCloseable {
         return start(context, controller, log, ReadPathWarmUp.SEARCH_COUNT);
     }
 
+    /** Is ready sooner than after {@link #start}, and its first requests are slow. */
+    public static Broker startWithoutWarmUp(NodeContext context, ControllerClient controller, LogClient log)
+            throws IOException {
+        return new Broker(context, controller, log, 0, false);
+    }
+
     static Broker start(NodeContext context, ControllerClient controller, LogClient log, int emptySearchCount)
             throws IOException {
-        Broker broker = new Broker(context, controller, log, emptySearchCount);
+        Broker broker = new Broker(context, controller, log, emptySearchCount, true);
         if (context.getCredentials() == null) {
             RequestClassPreloader.exerciseListener(context.getConfig().host(), broker.getHttpPort());
         }
@@ -214,6 +221,10 @@ public final class Broker implements AutoCloseable {
                         < (readiness.isAwaitingWarmUp() ? MAX_WARM_UP_WAIT : MAX_READINESS_WAIT).toNanos()) {
             Uninterruptibles.sleepUninterruptibly(READINESS_POLL_INTERVAL);
         }
+    }
+
+    public boolean isReady() {
+        return readiness.isReady();
     }
 
     public int getHttpPort() {

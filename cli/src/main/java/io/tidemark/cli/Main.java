@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import io.tidemark.cli.cluster.ClusterCommand;
+import io.tidemark.cli.cluster.DevCommand;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.server.CredentialsCommand;
 import io.tidemark.server.ExcludeMemberCommand;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
 public final class Main {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
+            DevCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             CredentialsCommand.class,

@@ -81,6 +81,14 @@ public final class RatisHost implements RaftHost {
             if (!StorageRepair.isCorruption(failure)) {
                 throw failure;
             }
+            if (membership.getLatest().getMembersCount() == 1) {
+                IOException refusal = new IOException(
+                        directory + " is corrupt, and its Raft group has no other member to copy from;"
+                                + " run `tidemark recover` from a backup or the object store into a new data directory",
+                        failure);
+                failureHandler.accept(refusal);
+                throw refusal;
+            }
             StorageRepair.quarantineDirectory(directory, failure);
             return new RatisMember(
                     context, membership, memberId, excluded, directory, stateMachine, recovery::handleFailure);

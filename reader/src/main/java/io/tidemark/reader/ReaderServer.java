@@ -71,6 +71,12 @@ public final class ReaderServer implements AutoCloseable {
         return start(context, controller, log, store, LaneWarmUp.ROUND_COUNT);
     }
 
+    /** Serves sooner than {@link #start}, and its first queries are slow. */
+    public static ReaderServer startWithoutWarmUp(
+            NodeContext context, ControllerClient controller, LogClient log, ObjectStore store) throws IOException {
+        return start(context, controller, log, store, 0);
+    }
+
     static ReaderServer start(
             NodeContext context, ControllerClient controller, LogClient log, ObjectStore store, int warmUpRoundCount)
             throws IOException {

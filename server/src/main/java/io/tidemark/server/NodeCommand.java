@@ -1,31 +1,15 @@
 package io.tidemark.server;
 
 import io.tidemark.api.cluster.Role;
-import io.tidemark.api.log.LogClient;
-import io.tidemark.broker.Broker;
 import io.tidemark.controller.ControllerAddresses;
-import io.tidemark.controller.ControllerServer;
-import io.tidemark.controller.RemoteControllerClient;
-import io.tidemark.indexer.Indexer;
-import io.tidemark.log.LogServer;
-import io.tidemark.log.RemoteLogClient;
 import io.tidemark.node.ListenAddress;
 import io.tidemark.node.NodeAddresses;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
-import io.tidemark.raft.RatisHost;
-import io.tidemark.reader.ReaderServer;
 import io.tidemark.security.NodeCredentials;
-import io.tidemark.server.identity.ClusterHandshake;
-import io.tidemark.server.identity.IdentityException;
-import io.tidemark.server.identity.RollbackGuard;
-import io.tidemark.server.identity.StoreOwnership;
-import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +29,6 @@ public final class NodeCommand implements Callable<Integer> {
     public static final String RUNNING_MESSAGE = "is running as";
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
-    private static final Duration STORE_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
     @Option(
             names = "--roles",
@@ -99,7 +82,6 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(
             names = "--shared-cores",
             description = "Other nodes run on this machine, so this one takes a share of its cores and memory.")
-    @SuppressWarnings("UnusedVariable") // JvmOptionsPrinter reads the option before this JVM starts.
     private boolean sharesCores;
 
     @Mixin
@@ -113,7 +95,7 @@ public final class NodeCommand implements Callable<Integer> {
         NodeCredentials credentials = credentialsOption.loadCredentials();
         // A refused start must not leave a data directory behind.
         ListenAddress.resolveHost(host, credentials != null);
-        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
+        RunningNode.haltOnUncaughtExceptions();
         try (DataDirectory _ = DataDirectory.lockDirectory(config.dataDirectory())) {
             LOG.info(
                     "Starting {} with pid {}",
@@ -121,9 +103,9 @@ public final class NodeCommand implements Callable<Integer> {
                     ProcessHandle.current().pid());
             HeapPreToucher.start();
             HeapTrimmer.start();
-            RunningRoles running = startRoles(new NodeContext(config, credentials));
+            RunningNode node = RunningNode.start(new NodeContext(config, credentials), sharesCores);
             LOG.info("{} {} {} at {}", config.name(), RUNNING_MESSAGE, roleNames, config.getAddress());
-            stopAtNameConflict(config, running);
+            node.stopAtNameConflict();
         }
         return 0;
     }
@@ -133,7 +115,7 @@ public final class NodeCommand implements Callable<Integer> {
         if (roles.containsAll(Set.of(Role.KEYWORD_READER, Role.VECTOR_READER))) {
             throw new IllegalArgumentException("--roles has both reader roles; run one process for each lane");
         }
-        if (objectStore.isEmpty() && (isReader(roles) || roles.contains(Role.INDEXER))) {
+        if (objectStore.isEmpty() && (RunningNode.isReader(roles) || roles.contains(Role.INDEXER))) {
             throw new IllegalArgumentException("--object-store is required for --roles " + String.join(",", roleNames));
         }
         return new NodeConfig(
@@ -152,88 +134,5 @@ public final class NodeCommand implements Callable<Integer> {
                 objectStore,
                 partitionCount,
                 Settings.parseOverrides(settings));
-    }
-
-    /** @param cacheWriters the roles that store documents in caches */
-    private record RunningRoles(RemoteControllerClient controller, List<AutoCloseable> cacheWriters) {}
-
-    private RunningRoles startRoles(NodeContext context) throws Exception {
-        Set<Role> roles = context.getConfig().roles();
-        UnusedLogFiles.checkAbsent(context.getConfig().dataDirectory(), roles);
-        ClusterHandshake handshake = ClusterHandshake.chooseCluster(context);
-        DiskMonitor diskMonitor = new DiskMonitor(context.getConfig());
-        RatisHost raftHost = new RatisHost(context, NodeCommand::haltProcess);
-        Runtime.getRuntime().addShutdownHook(new Thread(raftHost::transferLeaderships));
-        if (roles.contains(Role.CONTROLLER)) {
-            ControllerServer.start(context, raftHost);
-        }
-        RemoteControllerClient controller = RemoteControllerClient.connect(context);
-        controller.addReportContributor(raftHost::addReports);
-        IndexMemory.configureBudget(context.getConfig(), sharesCores, controller);
-        handshake.confirmCluster(controller);
-        RollbackGuard rollbackGuard = new RollbackGuard(context.getConfig(), controller);
-        rollbackGuard.awaitCurrentControllers(STORE_CHECK_TIMEOUT);
-        UnusedCaches.deleteCaches(context.getConfig().dataDirectory(), roles);
-        StoreOwnership storeOwnership = new StoreOwnership(context.getConfig(), controller);
-        diskMonitor.startMonitoring(controller);
-        if (roles.contains(Role.LOG)) {
-            LogServer.start(context, raftHost, controller);
-        }
-        LogClient log = new RemoteLogClient(context, controller);
-        List<AutoCloseable> cacheWriters = new ArrayList<>();
-        if (isReader(roles)) {
-            ReaderServer reader = ReaderServer.start(
-                    context,
-                    controller,
-                    log,
-                    storeOwnership.openForReading(STORE_CHECK_TIMEOUT, NodeCommand::haltProcess));
-            Runtime.getRuntime().addShutdownHook(new Thread(reader::drainCalls));
-            cacheWriters.add(reader);
-        }
-        if (roles.contains(Role.BROKER)) {
-            Broker broker = Broker.start(context, controller, log);
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-                broker.drainClients();
-                broker.close();
-            }));
-        }
-        // Last, because only this role waits for the object store.
-        if (roles.contains(Role.INDEXER)) {
-            ObjectStore store = storeOwnership.openForWriting();
-            cacheWriters.add(Indexer.start(context, controller, log, store));
-        }
-        return new RunningRoles(controller, cacheWriters);
-    }
-
-    /** Blocks for the life of a node with a unique name. Erasures track caches by name, so none would cover a duplicate's. */
-    private static void stopAtNameConflict(NodeConfig config, RunningRoles running) {
-        try {
-            String ownerAddress = running.controller().awaitNameConflict().join();
-            for (AutoCloseable role : running.cacheWriters()) {
-                role.close();
-            }
-            UnusedCaches.deleteCaches(config.dataDirectory(), Set.of());
-            haltProcess(new IdentityException("--name " + config.name() + " belongs to the running node at "
-                    + ownerAddress + "; give each node its own name"));
-        } catch (Exception failure) {
-            haltProcess(failure);
-        }
-    }
-
-    private static boolean isReader(Set<Role> roles) {
-        return roles.contains(Role.KEYWORD_READER) || roles.contains(Role.VECTOR_READER);
-    }
-
-    /** The other nodes tolerate a dead node better than one that has lost a thread. */
-    private static void haltProcess(Throwable failure) {
-        try {
-            if (failure instanceof IdentityException) {
-                LOG.error("Stopping: {}", failure.getMessage());
-            } else {
-                LOG.error("Stopping after an unrecoverable failure", failure);
-            }
-        } finally {
-            Runtime.getRuntime().halt(1);
-        }
     }
 }

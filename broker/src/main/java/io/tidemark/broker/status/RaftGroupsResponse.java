@@ -74,7 +74,9 @@ public record RaftGroupsResponse(ClusterStatus status) implements JsonBody {
 
     private static String describeState(GroupStatus group) {
         int toleratedCount = countToleratedFailures(group);
-        if (toleratedCount <= 0) {
+        // A group of one member, as in `tidemark dev`, has all the redundancy that it is configured for.
+        int expectedCount = listActive(group).size() == 1 ? 0 : 1;
+        if (toleratedCount < expectedCount) {
             return toleratedCount < 0 ? "unavailable" : "degraded";
         }
         return Memberships.isReplacing(group.getMembership()) ? "replacing" : "healthy";

@@ -34,7 +34,8 @@ final class ClusterLayout {
     private final Set<Integer> usedPorts = new HashSet<>();
     private int nextPortOffset = ThreadLocalRandom.current().nextInt(END_PORT - FIRST_PORT);
 
-    ClusterLayout(Path dataDirectory, int partitionCount) throws IOException {
+    /** @param isDevLayout whether {@code tidemark dev} opens the directory, whose Raft groups have other members */
+    ClusterLayout(Path dataDirectory, int partitionCount, boolean isDevLayout) throws IOException {
         path = dataDirectory.resolve("layout.json");
         content = Files.exists(path)
                 ? JsonFiles.readFile(path, Content.class)
@@ -42,6 +43,10 @@ final class ClusterLayout {
         if (content.formatVersion() != FORMAT_VERSION) {
             throw new IOException(
                     path + " has format version " + content.formatVersion() + "; expected " + FORMAT_VERSION);
+        }
+        if (!content.rpcPorts().isEmpty() && content.rpcPorts().containsKey(DevCommand.MAIN_NODE_NAME) != isDevLayout) {
+            throw new IOException(dataDirectory + " was created by `tidemark " + (isDevLayout ? "cluster up" : "dev")
+                    + "`; open it with that command, or pass another --data-directory");
         }
         if (content.partitionCount() != partitionCount) {
             throw new IOException(dataDirectory + " holds a cluster of " + content.partitionCount()
@@ -74,6 +79,12 @@ final class ClusterLayout {
             return RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
         } catch (IOException exception) {
             return false;
+        }
+    }
+
+    static void checkHttpPortFree(int port) throws IOException {
+        if (!isPortFree(port)) {
+            throw new IOException("Port " + port + " is in use; pass another --port, or --port 0");
         }
     }
 

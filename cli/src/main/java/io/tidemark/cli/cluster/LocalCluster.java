@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster implements AutoCloseable {
     public static final int CONTROLLER_COUNT = 3;
     static final String LOG_DIRECTORY = "logs";
+    static final String DESCRIPTOR_NAME = "cluster.json";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(15);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
@@ -63,7 +64,7 @@ public final class LocalCluster implements AutoCloseable {
             Settings _ = Settings.parseOverrides(settings);
         }
 
-        private static void checkRange(String name, int value, int minimum, int maximum) {
+        static void checkRange(String name, int value, int minimum, int maximum) {
             if (value < minimum || value > maximum) {
                 throw new IllegalArgumentException(
                         name + " must be from " + minimum + " to " + maximum + ", but is " + value);
@@ -103,7 +104,7 @@ public final class LocalCluster implements AutoCloseable {
                     : ClientOptions.DEFAULT
                             .withCaFile(NodeCredentials.getAuthorityPath(options.credentials()))
                             .sslContext();
-            Path descriptorPath = options.dataDirectory().resolve("cluster.json");
+            Path descriptorPath = options.dataDirectory().resolve(DESCRIPTOR_NAME);
             Files.deleteIfExists(descriptorPath);
             cluster.startNodes(NodePlan.planNodes(options));
             cluster.waitUntilReady(tlsContext, nanoClock);

@@ -25,7 +25,7 @@ record NodePlan(
     static List<NodePlan> planNodes(LocalCluster.Options options) throws IOException {
         ShardCountCheck.checkShardCount(
                 options, JvmOptions.forThisMachine(Set.of(Role.LOG), true).computeMaxHeapMebibytes());
-        ClusterLayout layout = new ClusterLayout(options.dataDirectory(), options.partitionCount());
+        ClusterLayout layout = new ClusterLayout(options.dataDirectory(), options.partitionCount(), false);
         List<NodePlan> plans = new ArrayList<>();
         for (int index = 0; index < options.logNodeCount(); index++) {
             plans.add(
@@ -38,9 +38,7 @@ record NodePlan(
             plans.add(planNode(options, layout, index, 0, Role.KEYWORD_READER));
             plans.add(planNode(options, layout, index, 0, Role.VECTOR_READER));
             int httpPort = options.port() == 0 ? layout.allocatePort() : options.port() + index;
-            if (!ClusterLayout.isPortFree(httpPort)) {
-                throw new IOException("Port " + httpPort + " is in use; pass another --port, or --port 0");
-            }
+            ClusterLayout.checkHttpPortFree(httpPort);
             plans.add(planNode(options, layout, index, httpPort, Role.BROKER));
         }
         layout.saveLayout();
@@ -57,12 +55,10 @@ record NodePlan(
                 .mapToObj(logIndex -> HOST + ":" + layout.getRpcPort(formatName(Role.LOG, logIndex)))
                 .toList();
 
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         List<String> inheritedOptions = ManagementFactory.getRuntimeMXBean().getInputArguments();
-        command.addAll(JvmOptions.forThisMachine(Set.of(roles), true).listOptions(inheritedOptions));
-        command.addAll(inheritedOptions);
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), "io.tidemark.cli.Main", "node"));
+        List<String> command = new ArrayList<>(
+                listJavaCommand(JvmOptions.forThisMachine(Set.of(roles), true).listOptions(inheritedOptions)));
+        command.add("node");
         command.add("--name=" + name);
         command.add("--roles=" + String.join(",", roleNames));
         command.add("--shared-cores");
@@ -86,6 +82,16 @@ record NodePlan(
         String scheme = options.credentials() == null ? "http://" : "https://";
         URI url = mainRole == Role.BROKER ? URI.create(scheme + HOST + ":" + httpPort) : null;
         return new NodePlan(name, roleNames, dataDirectory, command, url);
+    }
+
+    /** Returns the command that runs the CLI with {@code leadingOptions} and then this JVM's options. */
+    static List<String> listJavaCommand(List<String> leadingOptions) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(leadingOptions);
+        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), "io.tidemark.cli.Main"));
+        return command;
     }
 
     private static String formatName(Role role, int index) {

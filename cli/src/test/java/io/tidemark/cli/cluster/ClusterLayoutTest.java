@@ -15,7 +15,7 @@ class ClusterLayoutTest {
         List<Integer> ports = new ArrayList<>();
         // Without reservations, 400 random choices among 6,384 ports have about 12 collisions.
         for (int i = 0; i < 400; i++) {
-            ports.add(new ClusterLayout(directory, 1).allocatePort());
+            ports.add(new ClusterLayout(directory, 1, false).allocatePort());
         }
         assertThat(ports).doesNotHaveDuplicates();
     }

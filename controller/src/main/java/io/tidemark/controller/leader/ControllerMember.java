@@ -115,7 +115,11 @@ public final class ControllerMember {
         this.snapshotIntervalEntryCount = snapshotIntervalEntryCount;
         this.clock = new ClusterClock(environment);
         this.registry = new NodeRegistry(config.settings().replicaTimeout(), environment::readMonotonicMicros);
-        this.groups = new GroupCoordinator(registry, config.controllers(), environment::readMonotonicMicros);
+        this.groups = new GroupCoordinator(
+                registry,
+                config.controllers(),
+                config.settings().initialLogNodeCount(),
+                environment::readMonotonicMicros);
     }
 
     public void applyEntry(long term, long index, Entry entry) {

@@ -28,10 +28,16 @@ public final class GroupCoordinator {
     private final NodeRegistry registry;
     private final GroupMonitor monitor;
     private final ReplacementPlanner replacementPlanner;
+    private final int shardMemberCount;
     private int unmetShardCount;
 
-    public GroupCoordinator(NodeRegistry registry, List<String> commandLineControllers, LongSupplier monotonicMicros) {
+    public GroupCoordinator(
+            NodeRegistry registry,
+            List<String> commandLineControllers,
+            int initialLogNodeCount,
+            LongSupplier monotonicMicros) {
         this.registry = registry;
+        this.shardMemberCount = LogShardPlanner.computeMemberCount(commandLineControllers.size(), initialLogNodeCount);
         this.monitor = new GroupMonitor(commandLineControllers, monotonicMicros);
         this.replacementPlanner = new ReplacementPlanner(monitor);
     }
@@ -70,11 +76,9 @@ public final class GroupCoordinator {
     /** Returns as many of the missing shards as the log nodes have memory for. */
     public List<LogShard> planShards(ControllerState state, int shardCount) {
         List<NodeInfo> nodes = removeReplacedNodes(state, registry.listSettledNodes(Role.LOG));
-        List<LogShard> shards = LogShardPlanner.planShards(nodes, state.listLogShards(), shardCount);
+        List<LogShard> shards = LogShardPlanner.planShards(nodes, state.listLogShards(), shardCount, shardMemberCount);
         int reachedCount = state.listLogShards().size() + shards.size();
-        if (reachedCount < shardCount
-                && nodes.size() >= LogShardPlanner.MEMBER_COUNT
-                && unmetShardCount != shardCount) {
+        if (reachedCount < shardCount && nodes.size() >= shardMemberCount && unmetShardCount != shardCount) {
             unmetShardCount = shardCount;
             LOG.error("{}", describeShortage("log_shard_count", shardCount, nodes, reachedCount));
         }
@@ -101,15 +105,15 @@ public final class GroupCoordinator {
         List<NodeInfo> nodes = removeReplacedNodes(state, registry.listLiveNodes(Role.LOG));
         List<LogShard> existingShards = state.listLogShards();
         int reachedCount = existingShards.size()
-                + LogShardPlanner.planShards(nodes, existingShards, shardCount).size();
+                + LogShardPlanner.planShards(nodes, existingShards, shardCount, shardMemberCount)
+                        .size();
         if (reachedCount >= shardCount) {
             return;
         }
-        if (nodes.size() < LogShardPlanner.MEMBER_COUNT) {
+        if (nodes.size() < shardMemberCount) {
             throw new TidemarkException(
                     ErrorCode.UNAVAILABLE,
-                    "A new log shard needs " + LogShardPlanner.MEMBER_COUNT + " log nodes, but " + nodes.size()
-                            + " are alive");
+                    "A new log shard needs " + shardMemberCount + " log nodes, but " + nodes.size() + " are alive");
         }
         throw new TidemarkException(
                 ErrorCode.INVALID_REQUEST, describeShortage("count", shardCount, nodes, reachedCount));

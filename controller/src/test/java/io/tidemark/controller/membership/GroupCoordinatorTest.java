@@ -37,7 +37,7 @@ class GroupCoordinatorTest {
     private long nextRequestId;
     private final NodeRegistry registry = new NodeRegistry(Duration.ofSeconds(10), () -> nowMicros);
     private final GroupCoordinator coordinator =
-            new GroupCoordinator(registry, List.of("a", "b", "c"), () -> nowMicros);
+            new GroupCoordinator(registry, List.of("a", "b", "c"), 3, () -> nowMicros);
     private final Map<String, RunningNode> nodes = new TreeMap<>();
     private ControllerState state = ControllerState.createCluster(
             Genesis.newBuilder().setPartitionCount(1).build());

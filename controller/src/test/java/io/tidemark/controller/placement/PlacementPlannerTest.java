@@ -310,9 +310,9 @@ class PlacementPlannerTest {
     void logShardsSpanZonesAndUseEveryNode() {
         IntStream.range(0, 6).forEach(index -> addNode(index / 2 + "-" + index, "log", "zone-" + index / 2));
         List<NodeInfo> nodes = List.copyOf(liveNodes.values());
-        assertThat(LogShardPlanner.planShards(nodes.subList(0, 2), List.of(), 2))
+        assertThat(LogShardPlanner.planShards(nodes.subList(0, 2), List.of(), 2, 3))
                 .isEmpty();
-        assertThat(LogShardPlanner.planShards(nodes, List.of(), 2))
+        assertThat(LogShardPlanner.planShards(nodes, List.of(), 2, 3))
                 .extracting(shard -> Set.copyOf(shard.getMembersList()))
                 .containsExactly(Set.of("0-0", "1-2", "2-4"), Set.of("0-1", "1-3", "2-5"));
     }

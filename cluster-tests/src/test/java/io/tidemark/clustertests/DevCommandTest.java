@@ -1,0 +1,179 @@
+package io.tidemark.clustertests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.ClusterHealth;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+@Timeout(240)
+class DevCommandTest {
+    private static final String PATH = "/v1/collections/tickets";
+    private static final long MAX_RESIDENT_KIBIBYTES = 512_000_000 / 1024;
+
+    @TempDir
+    private Path directory;
+
+    private final List<Process> processes = new ArrayList<>();
+
+    @AfterEach
+    void killProcesses() {
+        processes.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+
+    @Test
+    void acknowledgedWritesSurviveKillsDuringWrites() throws Exception {
+        Set<String> acknowledgedIds = ConcurrentHashMap.newKeySet();
+        for (int round = 0; round < 4; round++) {
+            // Odd rounds flush, and even rounds leave their writes in the log alone.
+            Process process = startCommand("dev", "--set", "flush_interval=" + (round % 2 == 0 ? "1h" : "200ms"));
+            URI url = waitForUrl(process);
+            try (JsonApi api = new JsonApi(url)) {
+                api.sendRequest("PUT", PATH, Map.of());
+                for (String mode : List.of("keyword", "vector")) {
+                    assertThat(searchIds(api, mode)).as(mode).containsAll(acknowledgedIds);
+                }
+                String prefix = round + "-";
+                int expectedCount = acknowledgedIds.size() + 100;
+                var writer = CompletableFuture.runAsync(() -> writeUntilFailure(api, prefix, acknowledgedIds));
+                while (acknowledgedIds.size() < expectedCount) {
+                    assertThat(writer).isNotDone();
+                    Thread.sleep(5);
+                }
+                assertThat(process.descendants()).isEmpty();
+                checkPeakMemory(process);
+                process.destroyForcibly().waitFor();
+                writer.join();
+            }
+        }
+    }
+
+    @Test
+    void isHealthyAndKeepsItsDirectoryFromOtherCommands() throws Exception {
+        Process process = startCommand("dev");
+        try (ClusterHealth health = new ClusterHealth(List.of(waitForUrl(process)), ClientOptions.DEFAULT)) {
+            while (!health.checkCluster().problems().isEmpty()) {
+                Thread.sleep(100);
+            }
+        }
+        checkRefusal(startCommand("dev"), "is in use by another Tidemark process");
+        process.destroy();
+        process.waitFor();
+        checkRefusal(startCommand("cluster", "up"), "was created by `tidemark dev`");
+        checkRefusal(startCommand("dev", "--set", "replica_count=2"), "replica_count is always 1");
+    }
+
+    @Test
+    void corruptLogIsNotReplacedByAnEmptyOne() throws Exception {
+        Process process = startCommand("dev");
+        for (int round = 0; round < 2; round++) {
+            try (JsonApi api = new JsonApi(waitForUrl(process))) {
+                api.sendRequest("PUT", PATH, Map.of());
+                assertThat(writeDocument(api, "a").has("commit_ts")).isTrue();
+            }
+            process.destroyForcibly().waitFor();
+            process = round == 0 ? startCommand("dev") : process;
+        }
+        Path closedSegment;
+        try (Stream<Path> paths = Files.walk(directory.resolve("data/nodes/dev/raft/log-0"))) {
+            closedSegment = paths.filter(path -> path.getFileName().toString().startsWith("log_0-"))
+                    .findFirst()
+                    .orElseThrow();
+        }
+        byte[] content = Files.readAllBytes(closedSegment);
+        content[content.length / 2] ^= 1;
+        Files.write(closedSegment, content);
+
+        checkRefusal(startCommand("dev"), "has no other member to copy from");
+        assertThat(closedSegment).hasBinaryContent(content);
+    }
+
+    private Process startCommand(String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@" + Path.of("../bin/dev.options").toAbsolutePath(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                "io.tidemark.cli.Main"));
+        command.addAll(List.of(arguments));
+        command.addAll(List.of("--data-directory", directory.resolve("data").toString(), "--port", "0"));
+        processes.add(new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve(processes.size() + ".log").toFile())
+                .start());
+        return processes.getLast();
+    }
+
+    private String readOutput(Process process) throws IOException {
+        return Files.readString(directory.resolve(processes.indexOf(process) + ".log"));
+    }
+
+    private URI waitForUrl(Process process) throws IOException, InterruptedException {
+        while (!readOutput(process).contains("Tidemark is serving at")) {
+            assertThat(process.isAlive()).as(readOutput(process)).isTrue();
+            Thread.sleep(20);
+        }
+        JsonNode descriptor = JsonMapper.shared().readTree(directory.resolve("data/cluster.json"));
+        assertThat(descriptor.at("/nodes/0/pid").asLong()).isEqualTo(process.pid());
+        return URI.create(descriptor.at("/brokers/0").stringValue());
+    }
+
+    private void checkRefusal(Process process, String expectedMessage) throws IOException, InterruptedException {
+        assertThat(process.waitFor()).isEqualTo(1);
+        assertThat(readOutput(process)).contains(expectedMessage);
+    }
+
+    private static void checkPeakMemory(Process process) throws IOException {
+        Path status = Path.of("/proc", Long.toString(process.pid()), "status");
+        if (Files.exists(status)) {
+            assertThat(Files.readAllLines(status))
+                    .filteredOn(line -> line.startsWith("VmHWM:"))
+                    .singleElement()
+                    .satisfies(line -> assertThat(Long.parseLong(line.replaceAll("\\D", "")))
+                            .isLessThan(MAX_RESIDENT_KIBIBYTES));
+        }
+    }
+
+    private static JsonNode writeDocument(JsonApi api, String id) {
+        return api.sendRequest("POST", PATH + "/write", Map.of("upserts", List.of(Map.of("id", id, "text", "refund"))));
+    }
+
+    private static void writeUntilFailure(JsonApi api, String prefix, Set<String> acknowledgedIds) {
+        try {
+            for (int i = 0; ; i++) {
+                if (writeDocument(api, prefix + i).has("commit_ts")) {
+                    acknowledgedIds.add(prefix + i);
+                }
+            }
+        } catch (CompletionException | JacksonException _) {
+            // The process was killed.
+        }
+    }
+
+    private static List<String> searchIds(JsonApi api, String mode) {
+        Map<String, Object> search = Map.of("query", "refund", "mode", mode, "limit", 1000, "timeout_ms", 10_000);
+        return api.sendRequest("POST", PATH + "/search", search)
+                .required("hits")
+                .valueStream()
+                .map(hit -> hit.required("id").stringValue())
+                .toList();
+    }
+}

@@ -1,0 +1,163 @@
+package io.tidemark.server;
+
+import io.tidemark.api.cluster.Role;
+import io.tidemark.api.log.LogClient;
+import io.tidemark.broker.Broker;
+import io.tidemark.controller.ControllerServer;
+import io.tidemark.controller.RemoteControllerClient;
+import io.tidemark.indexer.Indexer;
+import io.tidemark.log.LogServer;
+import io.tidemark.log.RemoteLogClient;
+import io.tidemark.node.NodeConfig;
+import io.tidemark.node.NodeContext;
+import io.tidemark.raft.RatisHost;
+import io.tidemark.reader.ReaderServer;
+import io.tidemark.server.identity.ClusterHandshake;
+import io.tidemark.server.identity.IdentityException;
+import io.tidemark.server.identity.RollbackGuard;
+import io.tidemark.server.identity.StoreOwnership;
+import io.tidemark.storage.ObjectStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The started roles of one node. They run until the process ends. */
+public final class RunningNode {
+    private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
+    private static final Duration STORE_CHECK_TIMEOUT = Duration.ofSeconds(2);
+
+    private final NodeConfig config;
+    private final RemoteControllerClient controller;
+    /** The roles that store documents in caches. */
+    private final List<AutoCloseable> cacheWriters;
+
+    private final @Nullable Broker broker;
+
+    private RunningNode(
+            NodeConfig config,
+            RemoteControllerClient controller,
+            List<AutoCloseable> cacheWriters,
+            @Nullable Broker broker) {
+        this.broker = broker;
+        this.config = config;
+        this.controller = controller;
+        this.cacheWriters = cacheWriters;
+    }
+
+    /** Starts the roles of {@code context}, and returns once all run. */
+    public static RunningNode start(NodeContext context, boolean sharesCores) throws Exception {
+        return start(context, sharesCores, false);
+    }
+
+    /** For a node that no replica can stand in for: it neither warms up before it serves, nor drains before it exits. It starts on its own thread, and a failure stops the process. */
+    public static CompletableFuture<RunningNode> startStandalone(NodeContext context) {
+        CompletableFuture<RunningNode> node = new CompletableFuture<>();
+        Thread.ofPlatform().name("node-start").start(() -> {
+            try {
+                node.complete(start(context, true, true));
+            } catch (Exception failure) {
+                haltProcess(failure);
+            }
+        });
+        return node;
+    }
+
+    private static RunningNode start(NodeContext context, boolean sharesCores, boolean isStandalone) throws Exception {
+        Set<Role> roles = context.getConfig().roles();
+        UnusedLogFiles.checkAbsent(context.getConfig().dataDirectory(), roles);
+        ClusterHandshake handshake = ClusterHandshake.chooseCluster(context);
+        DiskMonitor diskMonitor = new DiskMonitor(context.getConfig());
+        RatisHost raftHost = new RatisHost(context, RunningNode::haltProcess);
+        Consumer<Runnable> drainAtExit =
+                isStandalone ? _ -> {} : task -> Runtime.getRuntime().addShutdownHook(new Thread(task));
+        drainAtExit.accept(raftHost::transferLeaderships);
+        if (roles.contains(Role.CONTROLLER)) {
+            ControllerServer.start(context, raftHost);
+        }
+        RemoteControllerClient controller = RemoteControllerClient.connect(context);
+        controller.addReportContributor(raftHost::addReports);
+        IndexMemory.configureBudget(context.getConfig(), sharesCores, controller);
+        handshake.confirmCluster(controller);
+        RollbackGuard rollbackGuard = new RollbackGuard(context.getConfig(), controller);
+        rollbackGuard.awaitCurrentControllers(STORE_CHECK_TIMEOUT);
+        UnusedCaches.deleteCaches(context.getConfig().dataDirectory(), roles);
+        StoreOwnership storeOwnership = new StoreOwnership(context.getConfig(), controller);
+        diskMonitor.startMonitoring(controller);
+        if (roles.contains(Role.LOG)) {
+            LogServer.start(context, raftHost, controller);
+        }
+        LogClient log = new RemoteLogClient(context, controller);
+        List<AutoCloseable> cacheWriters = new ArrayList<>();
+        if (isReader(roles)) {
+            ObjectStore store = storeOwnership.openForReading(STORE_CHECK_TIMEOUT, RunningNode::haltProcess);
+            ReaderServer reader = isStandalone
+                    ? ReaderServer.startWithoutWarmUp(context, controller, log, store)
+                    : ReaderServer.start(context, controller, log, store);
+            drainAtExit.accept(reader::drainCalls);
+            cacheWriters.add(reader);
+        }
+        Broker broker = !roles.contains(Role.BROKER)
+                ? null
+                : isStandalone
+                        ? Broker.startWithoutWarmUp(context, controller, log)
+                        : Broker.start(context, controller, log);
+        if (broker != null) {
+            drainAtExit.accept(() -> {
+                broker.drainClients();
+                broker.close();
+            });
+        }
+        // Last, because only this role waits for the object store.
+        if (roles.contains(Role.INDEXER)) {
+            ObjectStore store = storeOwnership.openForWriting();
+            cacheWriters.add(Indexer.start(context, controller, log, store));
+        }
+        return new RunningNode(context.getConfig(), controller, cacheWriters, broker);
+    }
+
+    public boolean isReady() {
+        return broker == null || broker.isReady();
+    }
+
+    /** Blocks for the life of a node with a unique name. Erasures track caches by name, so none would cover a duplicate's. */
+    void stopAtNameConflict() {
+        try {
+            String ownerAddress = controller.awaitNameConflict().join();
+            for (AutoCloseable role : cacheWriters) {
+                role.close();
+            }
+            UnusedCaches.deleteCaches(config.dataDirectory(), Set.of());
+            haltProcess(new IdentityException("--name " + config.name() + " belongs to the running node at "
+                    + ownerAddress + "; give each node its own name"));
+        } catch (Exception failure) {
+            haltProcess(failure);
+        }
+    }
+
+    static boolean isReader(Set<Role> roles) {
+        return roles.contains(Role.KEYWORD_READER) || roles.contains(Role.VECTOR_READER);
+    }
+
+    public static void haltOnUncaughtExceptions() {
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
+    }
+
+    /** The other nodes tolerate a dead node better than one that has lost a thread. */
+    private static void haltProcess(Throwable failure) {
+        try {
+            if (failure instanceof IdentityException) {
+                LOG.error("Stopping: {}", failure.getMessage());
+            } else {
+                LOG.error("Stopping after an unrecoverable failure", failure);
+            }
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
+    }
+}

@@ -142,6 +142,12 @@ public final class ManagedCluster implements AutoCloseable {
         waitUntil("the exit of " + name, EXIT_TIMEOUT, () -> !isAlive(name));
     }
 
+    /** Sends SIGTERM and waits for the process to end. */
+    public void stopNode(String name) {
+        findRunningProcess(name).ifPresent(ProcessHandle::destroy);
+        waitUntil("the exit of " + name, EXIT_TIMEOUT, () -> !isAlive(name));
+    }
+
     public void pauseNodes(List<String> names) {
         sendSignal("STOP", names);
     }

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
             DeltaBacklogScenario.class,
             OverloadScenario.class,
             SurgeScenario.class,
-            ReaderKillScenario.class
+            ReaderKillScenario.class,
+            NodeFaultsScenario.class
         })
 public final class FailureCommand {}

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Observes a cluster through {@code /v1/status}, {@code /readyz} and the nodes' logs. */
-final class ClusterProbe implements AutoCloseable {
+public final class ClusterProbe implements AutoCloseable {
     private static final Pattern LEADER_LINE = Pattern.compile("Leading (\\S+) in term (\\d+)");
     private static final Pattern JOIN_LINE = Pattern.compile("(?:Leading|Following) (\\S+) in term");
     private static final int PROBE_TIMEOUT_MS = 1_000;
@@ -34,14 +34,14 @@ final class ClusterProbe implements AutoCloseable {
 
     private record Leader(String nodeName, long term) {}
 
-    ClusterProbe(ManagedCluster cluster) {
+    public ClusterProbe(ManagedCluster cluster) {
         this.cluster = cluster;
         // Broker faults hit the first one, where a probe would hang.
         this.client = new TidemarkClient(List.of(cluster.getBrokers().getLast()), ClientOptions.DEFAULT);
     }
 
     /** Returns the name of the node that led each Raft group in its highest term. */
-    Map<String, String> findLeaders() {
+    public Map<String, String> findLeaders() {
         Map<String, Leader> leaders = new HashMap<>();
         for (String name : cluster.listNodeNames("log")) {
             LEADER_LINE

@@ -240,15 +240,8 @@ public final class ManagedCluster implements AutoCloseable {
     }
 
     private void sendSignal(String signal, List<String> names) {
-        List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -" + signal + " \"$@\"", "sh"));
-        names.forEach(name -> command.add(Long.toString(getNode(name).pid())));
-        try {
-            if (new ProcessBuilder(command).start().onExit().join().exitValue() != 0) {
-                throw new IllegalStateException("cannot send SIG" + signal + " to " + names);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Signals.sendSignal(
+                signal, names.stream().map(name -> getNode(name).pid()).toList());
     }
 
     @Override

@@ -44,7 +44,11 @@ final class NodeFaultsScenario extends Scenario {
     void runScenario(Testbed testbed, Verdict verdict) throws IOException {
         ManagedCluster cluster = testbed.cluster;
         double rate = LOAD_SHARE * findGoodput(testbed, verdict, 1000);
-        Traffic traffic = new Traffic(testbed, verdict, rate, PHASE_DURATION.multipliedBy(cluster.listNodes().size()));
+        Traffic traffic = new Traffic(
+                testbed,
+                verdict,
+                rate,
+                PHASE_DURATION.multipliedBy(cluster.listNodes().size()));
         traffic.startReplay(0, List.of());
         try (ClusterHealth health = new ClusterHealth(cluster.getBrokers(), ClientOptions.DEFAULT);
                 ClusterProbe probe = new ClusterProbe(cluster)) {

@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.benchmarks.DurationConverter;
+import io.tidemark.benchmarks.cluster.Signals;
 import io.tidemark.benchmarks.cluster.SimulatedView;
 import io.tidemark.benchmarks.goodput.LatencyDistribution;
 import io.tidemark.benchmarks.goodput.LatencySummary;
@@ -31,6 +32,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -88,6 +92,14 @@ public final class FanOutCommand implements Callable<Integer> {
             description = "The length of each trial.")
     private Duration duration;
 
+    @Option(
+            names = "--pause",
+            paramLabel = "DURATION",
+            defaultValue = "0s",
+            converter = DurationConverter.class,
+            description = "Stops all brokers for this long at the start of each trial.")
+    private Duration pause;
+
     @Option(names = "--seed", paramLabel = "N", defaultValue = "1", description = "The workload's seed.")
     private long seed;
 
@@ -103,6 +115,7 @@ public final class FanOutCommand implements Callable<Integer> {
     private record TrialResult(
             int rate,
             LatencySummary pages,
+            double lastRefusalSeconds,
             double candidatesPerQuery,
             double readerMessagesPerQuery,
             double brokerCoreMs) {}
@@ -110,6 +123,10 @@ public final class FanOutCommand implements Callable<Integer> {
     private static final class TrialRecorder implements ReplayListener {
         final LatencyDistribution latencies = new LatencyDistribution();
         final LongAdder answeredQueryCount = new LongAdder();
+        final long startNanos = System.nanoTime();
+
+        /** The scheduled time of the last refused page, relative to {@link #startNanos}. */
+        final LongAccumulator lastRefusalNanos = new LongAccumulator(Math::max, 0);
 
         @Override
         public void onPageAnswered(QueryLabels labels, SearchRequest request, SearchResponse response, Timing timing) {
@@ -119,6 +136,7 @@ public final class FanOutCommand implements Callable<Integer> {
         @Override
         public void onPageRefused(QueryLabels labels, TidemarkClientException failure, Timing timing) {
             latencies.recordRefusal(failure.getCode());
+            lastRefusalNanos.accumulate(timing.scheduledNanos() - startNanos);
         }
 
         @Override
@@ -184,14 +202,29 @@ public final class FanOutCommand implements Callable<Integer> {
         long startCandidateCount = search.getCandidateCount();
         long startMessageCount = readers.getMessageCount();
         long startCpuNanos = readBrokerCpuNanos();
+        CompletableFuture<Void> resumption = pauseBrokers();
         TrialRecorder recorder = sendQueries(replayer, rate, duration);
+        resumption.join();
         long cpuNanos = readBrokerCpuNanos() - startCpuNanos;
         return new TrialResult(
                 rate,
                 recorder.latencies.summarizeLatencies(),
+                Math.rint(recorder.lastRefusalNanos.get() / 1e7) / 100,
                 recorder.divideByQueryCount((double) (search.getCandidateCount() - startCandidateCount)),
                 recorder.divideByQueryCount((double) (readers.getMessageCount() - startMessageCount)),
                 recorder.divideByQueryCount(cpuNanos / 1e6));
+    }
+
+    /** The result completes when the brokers run again. */
+    private CompletableFuture<Void> pauseBrokers() {
+        if (pause.isZero()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<Long> pids = brokers.stream().map(broker -> broker.process().pid()).toList();
+        Signals.sendSignal("STOP", pids);
+        return CompletableFuture.runAsync(
+                () -> Signals.sendSignal("CONT", pids),
+                CompletableFuture.delayedExecutor(pause.toNanos(), TimeUnit.NANOSECONDS));
     }
 
     private static TrialRecorder sendQueries(Replayer replayer, double rate, Duration duration) {

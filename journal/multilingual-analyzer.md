@@ -81,6 +81,38 @@ Tokenization in ns of thread CPU time a byte, on a busy machine: the median of t
 
 Before the early return for a word between two spaces, ASCII words took 2.9 against 2.2.
 
+## Revision 2
+
+`+12025550143`, `ada+shop@example.com`, `v2.10.3`, `16GB`, `0004711` and `🍋` missed their tickets. Merges copy tokens, so new rules need a revision.
+
+**Where the revision is stored.** It is a further value of the stored analyzer enum, which log records, backups and queries already carry, so no
+path can lose it. The API has a separate `analyzer_revision`: a name such as `multilingual_1` would have changed the description of existing
+collections, and made a repeated `PUT` fail after an upgrade.
+
+| Kind | Chosen | Rejected |
+|---|---|---|
+| Phone numbers | Both sides index the national number. Country codes are prefix-free, so 44 two-digit codes decide the length. | Every suffix of 7 or more digits: up to 8 tokens a number, and numbers that differ in the area code would match. |
+| Units | The document splits `16GB`, and both sides join `16 GB`. | A list of units is never complete. Splitting the *word* would let `2fa` match `2`, and `16GB` match `16 cores, 8 GB`. |
+| Emoji | Words. Normalization drops joiners and presentation selectors, so a family is its members. | Variants, which `"match": "all"` would not require. |
+| Plus addresses | `+` connects, and stays in the joined form. | Dropping it makes `c++-client` equal `c-client`. |
+
+Tokens grow by 0.1% on banking77, 0.4% on medquad, 0.6% on xquad and 2.0% on hadoop-bugs.
+
+The first version examined the first eight bytes of every word for `v2` and `INV0004711`, which made ASCII words about 15% slower. Now only a word that
+ends in a digit is examined, and the early return also takes words before `, ` and `. `. Thread CPU ns a byte, with both versions alternating in one
+process on a busy machine, the median of three processes:
+
+| Text | Before | Revision 2 |
+|---|---:|---:|
+| Generated words such as `w123` | 3.2 | 3.4 |
+| ASCII words | 3.1 | 2.8 |
+| banking77 | 8.2 | 8.4 |
+| medquad | 4.5 | 4.6 |
+| hadoop-bugs | 15.2 | 14.8 |
+| xquad | 46.4 | 48.2 |
+
+Processes differed by up to 30%, and the two versions within a process by at most 13%, in either direction.
+
 ## Unicode version
 
 Merges copy tokens, so a later ICU could make queries miss old documents without any error. The keyword file now ends with the version.

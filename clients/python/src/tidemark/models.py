@@ -12,6 +12,7 @@ Filter = Mapping[str, Any]
 class CollectionSettings(TypedDict, total=False):
     partitions: int
     analyzer: Analyzer
+    analyzer_revision: int
     text_fields: Mapping[str, int]
     vector_dimensions: int
     version_unit: VersionUnit
@@ -21,6 +22,7 @@ class CollectionInfo(TypedDict):
     name: str
     partitions: int
     analyzer: Analyzer
+    analyzer_revision: NotRequired[int]
     text_fields: NotRequired[dict[str, int]]
     vector_dimensions: NotRequired[int]
     version_unit: NotRequired[VersionUnit]

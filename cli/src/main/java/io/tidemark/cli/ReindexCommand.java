@@ -49,7 +49,7 @@ public final class ReindexCommand implements Callable<Integer> {
             names = "--analyzer",
             paramLabel = "NAME",
             description =
-                    "The new analyzer: multilingual, multilingual_english, standard or english. Default: unchanged.")
+                    "The new analyzer: multilingual, multilingual_english, standard or english. Default: the latest revision of the current one.")
     private @Nullable Analyzer analyzer;
 
     @Mixin

@@ -250,7 +250,7 @@ class SearchSemanticsTest {
         DenseVector vector = DenseVector.of(1, 0);
         writeDocuments(List.of(new Document("a", "kettle").withVector(vector)));
 
-        for (String query : List.of("-spam", "😀", "")) {
+        for (String query : List.of("-spam", "“?”", "")) {
             SearchRequest request = SearchRequest.of(query).withExclusions(true).withVector(vector);
             assertThat(listIds(sendSearch(request))).isEmpty();
             assertThat(listIds(sendSearch(request.withMatch(MatchMode.ALL)))).isEmpty();

@@ -72,7 +72,7 @@ class TextMatchingTest {
             can't             | I [cant] sign in
             wifi              | [Wi-Fi]/Bluetooth drops
             wi-fi             | No [WiFi]
-            2025550143        | Call +1 ([202) 555-0143] 24 hours a day
+            2025550143        | Call [+1 (202) 555-0143] 24 hours a day
             (202) 555-0143    | Call [2025550143]
             1299              | Charged $[1,299].00
             ab12cd            | Part [AB-12-CD]
@@ -94,6 +94,27 @@ class TextMatchingTest {
             kettlo            | My [Kettlo]ᵀᴹ leaks
             Djokovic          | Novak [Đoković]
             Đoković           | Novak [Djokovic]
+            (202) 555-0143    | Call [+12025550143]
+            +12025550146      | Call ([202) 555-0146]
+            1-202-555-0143    | Call [2025550143]
+            020 7946 0958     | Call [+442079460958]
+            +44 (0)20 7946 0958 | Call [02079460958]
+            004930901820      | Ruf [030 901820] an
+            89161234567       | Тел. [+7 916 123-45-67]
+            2.10.3            | Crash since [v2.10.3]
+            V2.10.3           | Crash since [2.10.3]
+            python 3.11       | Needs [Python3.11]
+            1.4.2             | Try [1.4].[2rc1]
+            16 GB             | Laptop with [16GB] memory
+            16GB              | Laptop with [16 GB] memory
+            2.5kg             | Weighs [2].[5 kg]
+            30 minutes        | Took [30minutes]
+            4711              | Invoice [0004711] overdue
+            004711            | Invoice [4711] overdue
+            INV4711           | Invoice [INV0004711] overdue
+            🍋                | Reacted with[🍋]today
+            👍                | Thanks [👍🏽]
+            ❤                 | Love it [❤️]
             """)
     void matchesAndHighlightsAnotherSpelling(String query, String markedText) {
         writeCollection(CollectionSettings.DEFAULT, markedText.replaceAll("[\\[\\]]", ""), "Unrelated");
@@ -112,6 +133,11 @@ class TextMatchingTest {
             2.10.1             | Uses 2.1.10              | Uses kettle-2.10.1.jar
             192.0.2.11         | From 192.0.11.2          | From http://192.0.2.11:80
             a.team@example.com | Mail a-team@example.com  | Mail a.team@example.com
+            ada+shop@example.com | From shop@example.com ada | From ada+shop@example.com today
+            ada+shop@example.com | From ada.shop@example.com | From ada+shop@example.com today
+            2.10.3             | Since v2.3.10            | Crash since v2.10.3
+            16 GB              | 16 cores, 8 GB           | 8 cores, 16GB
+            0004711            | Invoice 4711             | Invoice 0004711
             fe80::1            | From 1::fe80             | From fe80::1
             C#                 | A C++ or C client        | The C# client
             .NET               | The net amount           | The .NET client
@@ -134,6 +160,9 @@ class TextMatchingTest {
             15                    | 15 kg               | 1.5 kg
             10.11.12.134          | 10.11.12.134        | 10.111.21.34
             काम                   | काम                 | कम
+            1.5                   | 1.5                 | 1.05
+            16GB                  | 16 GB               | 16 cores, 8 GB
+            🇩🇪                    | 🇫🇷🇩🇪                | 🇮🇩🇪🇸
             DJI                   | DJI                 | đi
             ｶｷ                    | カキ                 | カギ
             """)

@@ -1,6 +1,7 @@
 package io.tidemark.text;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.AnalyzerRevisions;
 import io.tidemark.api.proto.AnalyzerKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,7 +23,8 @@ public final class Analyzer {
         TokenConsumer target =
                 hasStemming(analyzer) ? EnglishStemmer.getThreadInstance().wrapConsumer(consumer) : consumer;
         if (isMultilingual(analyzer)) {
-            tokenizeMultilingual(utf8, (_, buffer, offset, length, _, _) -> target.acceptToken(buffer, offset, length));
+            tokenizeMultilingual(
+                    analyzer, utf8, (_, buffer, offset, length, _, _) -> target.acceptToken(buffer, offset, length));
         } else {
             tokenizeStandard(utf8, target);
         }
@@ -31,7 +33,7 @@ public final class Analyzer {
     /** Passes the tokens before stemming to {@code consumer}. Their ranges count bytes of the normalized text. */
     public static void splitText(AnalyzerKind analyzer, ByteString utf8, RangeTokenConsumer consumer) {
         if (isMultilingual(analyzer)) {
-            tokenizeMultilingual(utf8, consumer);
+            tokenizeMultilingual(analyzer, utf8, consumer);
         } else {
             tokenizeStandard(utf8, adaptToWords(consumer));
         }
@@ -43,7 +45,8 @@ public final class Analyzer {
         if (AsciiTokenizer.isAscii(copyToBuffer(utf8), utf8.size())) {
             splitText(analyzer, utf8, consumer);
         } else if (isMultilingual(analyzer)) {
-            MultilingualTokenizer.locateTokens(utf8.toStringUtf8(), cancellationCheck, consumer);
+            MultilingualTokenizer.locateTokens(
+                    AnalyzerRevisions.getRevision(analyzer), utf8.toStringUtf8(), cancellationCheck, consumer);
         } else {
             UnicodeTokenizer.locateTokens(utf8.toStringUtf8(), cancellationCheck, consumer);
         }
@@ -89,7 +92,9 @@ public final class Analyzer {
     }
 
     static boolean hasStemming(AnalyzerKind analyzer) {
-        return analyzer == AnalyzerKind.ENGLISH || analyzer == AnalyzerKind.MULTILINGUAL_ENGLISH;
+        return analyzer == AnalyzerKind.ENGLISH
+                || analyzer == AnalyzerKind.MULTILINGUAL_ENGLISH
+                || analyzer == AnalyzerKind.MULTILINGUAL_ENGLISH_REVISION_1;
     }
 
     /** All tokens are slices of one buffer, and stay valid until the calling thread tokenizes another text. */
@@ -107,21 +112,22 @@ public final class Analyzer {
                 consumer.acceptToken(TokenRole.WORD, buffer, offset, length, offset, offset + length);
     }
 
-    private static void tokenizeMultilingual(ByteString utf8, RangeTokenConsumer consumer) {
+    private static void tokenizeMultilingual(AnalyzerKind analyzer, ByteString utf8, RangeTokenConsumer consumer) {
+        int revision = AnalyzerRevisions.getRevision(analyzer);
         byte[] buffer = copyToBuffer(utf8);
         if (AsciiTokenizer.isAscii(buffer, utf8.size())) {
-            CompoundScanner scanner = new CompoundScanner(buffer, utf8.size(), consumer);
+            CompoundScanner scanner = new CompoundScanner(revision, buffer, utf8.size(), consumer);
             AsciiTokenizer.tokenizeText(
                     buffer, utf8.size(), (_, offset, length) -> scanner.addRun(offset, offset + length));
             scanner.finishText();
         } else {
-            MultilingualTokenizer.tokenizeText(utf8.toStringUtf8(), consumer);
+            MultilingualTokenizer.tokenizeText(revision, utf8.toStringUtf8(), consumer);
         }
     }
 
     public static boolean isMultilingual(AnalyzerKind analyzer) {
         return switch (analyzer) {
-            case MULTILINGUAL, MULTILINGUAL_ENGLISH -> true;
+            case MULTILINGUAL, MULTILINGUAL_ENGLISH, MULTILINGUAL_REVISION_1, MULTILINGUAL_ENGLISH_REVISION_1 -> true;
             case STANDARD, ENGLISH -> false;
             case UNRECOGNIZED ->
                 throw new IllegalStateException("A collection has an analyzer of a later release; upgrade this node");

@@ -1,12 +1,18 @@
 package io.tidemark.text;
 
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Emits the spaced words of one folded text, and the variants that come from the punctuation around them. A
  * <i>compound</i> is a maximal sequence of words with exactly one connector, or "::", between neighbours.
  */
 final class CompoundScanner {
+    /** Of two bytes, keeps the first and the bits that tell an ASCII letter from the other first bytes of a run. */
+    private static final int BYTE_AND_LETTER_MASK = 0xC0FF;
+    private static final int SPACE_AND_LETTER = ' ' | 0x40 << Byte.SIZE;
+
     private final byte[] text;
     private final int textLength;
     private final RangeTokenConsumer consumer;
@@ -14,6 +20,10 @@ final class CompoundScanner {
     private final NumberScanner unspacedNumbers;
     private final NumberScanner spacedNumbers;
     private final CodeScanner codes;
+    /** Null in revision 1. */
+    private final @Nullable NumeralVariants numerals;
+
+    private final boolean isPlusConnector;
 
     private int contractionStart = -1;
     private int compoundStart;
@@ -22,23 +32,34 @@ final class CompoundScanner {
     private int previousStart;
     private int previousEnd = Integer.MIN_VALUE;
 
-    CompoundScanner(byte[] text, int textLength, RangeTokenConsumer consumer) {
+    /** Eight zero bytes must follow the text. */
+    CompoundScanner(int revision, byte[] text, int textLength, RangeTokenConsumer consumer) {
         this.text = text;
         this.textLength = textLength;
         this.consumer = consumer;
-        unspacedNumbers = new NumberScanner(text, /* isSpaced= */ false, consumer);
-        spacedNumbers = new NumberScanner(text, /* isSpaced= */ true, consumer);
+        isPlusConnector = revision >= 2;
+        PhoneNumbers phoneNumbers = revision >= 2 ? new PhoneNumbers(text, consumer) : null;
+        numerals = phoneNumbers == null ? null : new NumeralVariants(text, textLength, phoneNumbers, consumer);
+        unspacedNumbers = new NumberScanner(text, /* isSpaced= */ false, phoneNumbers, consumer);
+        spacedNumbers = new NumberScanner(text, /* isSpaced= */ true, phoneNumbers, consumer);
         codes = new CodeScanner(text, textLength, consumer);
     }
 
     /** Accepts the next run of spaced token characters. Returns false if it is only a part of a word with "n't". */
     boolean addRun(int start, int end) {
-        // Most runs are words between spaces, which start no scan for variants.
-        if (start > 0 && end < textLength && text[end] == ' ' && text[start - 1] == ' ' && text[start] >= 'a') {
+        if (isOrdinaryWord(start, end)) {
             consumer.acceptToken(TokenRole.WORD, text, start, end - start, start, end);
             return true;
         }
         return addRunWithContext(start, end);
+    }
+
+    /** Most runs are words between spaces, or before a punctuation mark and a space, which start no scan for variants. */
+    private boolean isOrdinaryWord(int start, int end) {
+        return start > 0
+                && ((short) BitUtil.VH_LE_SHORT.get(text, start - 1) & BYTE_AND_LETTER_MASK) == SPACE_AND_LETTER
+                && (text[end] == ' ' || (text[end + 1] == ' ' && text[end] != '#'))
+                && (numerals == null || !numerals.mayHaveVariant(start, end));
     }
 
     private boolean addRunWithContext(int start, int end) {
@@ -59,6 +80,9 @@ final class CompoundScanner {
         int wordEnd = end - start == 1 && text[start] >= 'a' ? skipNameSuffix(end) : end;
         consumer.acceptToken(TokenRole.WORD, text, start, wordEnd - start, start, wordEnd);
         linkWord(start, wordEnd);
+        if (numerals != null && wordEnd == end) {
+            numerals.addWord(start, end);
+        }
         return true;
     }
 
@@ -128,13 +152,14 @@ final class CompoundScanner {
         }
     }
 
-    /** Drops the connectors, except those that tell 1.5 or 1/5 from 15. Returns the variant's length. */
+    /** Drops the connectors, except "+" and those that tell 1.5 or 1/5 from 15. Returns the variant's length. */
     private int emitJoinedWords(TokenRole role, int start, int end) {
         boolean isNumeric = isNumeric(start, end);
         variant.clear();
         for (int i = start; i < end; i++) {
             if (isNumeric
                     || !isConnector(text[i])
+                    || text[i] == '+'
                     || (text[i] == '.' && NumberScanner.isDigit(text[i - 1]) && NumberScanner.isDigit(text[i + 1]))) {
                 variant.append(text[i]);
             }
@@ -156,9 +181,10 @@ final class CompoundScanner {
         return true;
     }
 
-    private static boolean isConnector(byte value) {
+    private boolean isConnector(byte value) {
         return switch (value) {
             case '-', '_', '.', '/', '\\', ':', '@', '\'', '"', '&' -> true;
+            case '+' -> isPlusConnector;
             default -> false;
         };
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.lang.UProperty;
 import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Normalizer2;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
@@ -23,7 +24,7 @@ final class FoldedCharacter {
     }
 
     private static final int TATWEEL = 0x0640;
-    private static final FoldedCharacter DROPPED = new FoldedCharacter(Kind.MARK, "", true, false);
+    private static final FoldedCharacter DROPPED = new FoldedCharacter(Kind.MARK, "", true, false, false);
 
     /** Filled on demand without a lock: an instance has only final fields. */
     private static final @Nullable FoldedCharacter[] BASIC_PLANE = new FoldedCharacter[Character.MAX_VALUE + 1];
@@ -34,9 +35,13 @@ final class FoldedCharacter {
     final Kind kind;
     final byte[] utf8;
     final boolean isChanged;
+    /** An emoji also separates runs. */
+    final boolean isEmoji;
+
     private final boolean keepsMarks;
 
-    private FoldedCharacter(Kind kind, String folded, boolean isChanged, boolean keepsMarks) {
+    private FoldedCharacter(Kind kind, String folded, boolean isChanged, boolean keepsMarks, boolean isEmoji) {
+        this.isEmoji = isEmoji;
         this.kind = kind;
         this.utf8 = folded.getBytes(UTF_8);
         this.isChanged = isChanged;
@@ -64,11 +69,23 @@ final class FoldedCharacter {
         String folded = isMark ? foldMark(codePoint) : foldBase(codePoint);
         boolean isChanged = !folded.equals(Character.toString(codePoint));
         if (isMark) {
-            return new FoldedCharacter(Kind.MARK, folded, isChanged, true);
+            return new FoldedCharacter(Kind.MARK, folded, isChanged, true, false);
         }
         int first = folded.codePointAt(0);
         return new FoldedCharacter(
-                classifyBase(first), folded, isChanged, UCharacter.isLetter(first) && !hasOptionalMarks(first));
+                classifyBase(first),
+                folded,
+                isChanged,
+                UCharacter.isLetter(first) && !hasOptionalMarks(first),
+                isEmoji(first));
+    }
+
+    /** The two legal signs follow names, and a query with one must match the name without it. */
+    private static boolean isEmoji(int codePoint) {
+        return (UCharacter.hasBinaryProperty(codePoint, UProperty.EXTENDED_PICTOGRAPHIC)
+                        && codePoint != '©'
+                        && codePoint != '®')
+                || UCharacter.hasBinaryProperty(codePoint, UProperty.REGIONAL_INDICATOR);
     }
 
     /** In other scripts, such as Devanagari, Thai and kana, a word without its marks is another word. */

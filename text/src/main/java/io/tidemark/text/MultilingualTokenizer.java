@@ -1,37 +1,48 @@
 package io.tidemark.text;
 
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.lang.UProperty;
 import io.tidemark.text.FoldedCharacter.Kind;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** The multilingual analyzer for text that is not ASCII. An instance splits one text. */
 final class MultilingualTokenizer {
+    private static final int EMOJI_MODIFIER_BYTES = 4;
+
+    private final boolean indexesEmoji;
     private final String normalized;
     private final byte[] folded;
     private final RangeTokenConsumer consumer;
     private final CompoundScanner compounds;
     private final SpellingVariants spellings;
+    /** The offset after the latest emoji. */
+    private int emojiEnd;
 
-    private MultilingualTokenizer(String normalized, Runnable cancellationCheck, RangeTokenConsumer consumer) {
+    private MultilingualTokenizer(
+            int revision, String normalized, Runnable cancellationCheck, RangeTokenConsumer consumer) {
         BytesRefBuilder foldedText = foldText(normalized, cancellationCheck);
+        foldedText.grow(foldedText.length() + Long.BYTES);
+        this.indexesEmoji = revision >= 2;
         this.normalized = normalized;
         this.folded = foldedText.bytes();
         this.consumer = consumer;
-        this.compounds = new CompoundScanner(folded, foldedText.length(), consumer);
+        this.compounds = new CompoundScanner(revision, folded, foldedText.length(), consumer);
         this.spellings = new SpellingVariants(folded, consumer);
     }
 
-    static void tokenizeText(String text, RangeTokenConsumer consumer) {
-        new MultilingualTokenizer(normalizeRange(text, 0, text.length()), () -> {}, consumer).splitRuns();
+    static void tokenizeText(int revision, String text, RangeTokenConsumer consumer) {
+        new MultilingualTokenizer(revision, normalizeRange(text, 0, text.length()), () -> {}, consumer).splitRuns();
     }
 
-    static void locateTokens(String text, Runnable cancellationCheck, RangeTokenConsumer consumer) {
+    static void locateTokens(int revision, String text, Runnable cancellationCheck, RangeTokenConsumer consumer) {
         UnicodeTokenLocator locator = new UnicodeTokenLocator(
                 text,
                 MultilingualTokenizer::normalizeRange,
                 segment -> foldText(segment).length(),
                 cancellationCheck);
-        new MultilingualTokenizer(locator.getNormalizedText(), cancellationCheck, locator.wrapConsumer(consumer))
+        new MultilingualTokenizer(
+                        revision, locator.getNormalizedText(), cancellationCheck, locator.wrapConsumer(consumer))
                 .splitRuns();
     }
 
@@ -45,7 +56,7 @@ final class MultilingualTokenizer {
 
     private static BytesRefBuilder foldText(String normalized, Runnable cancellationCheck) {
         BytesRefBuilder folded = new BytesRefBuilder();
-        folded.grow(normalized.length());
+        folded.grow(normalized.length() + Long.BYTES);
         FoldedCharacter character = FoldedCharacter.TEXT_START;
         for (int index = 0, codePointCount = 1; index < normalized.length(); codePointCount++) {
             if (codePointCount % UnicodeTokenLocator.CODE_POINTS_PER_CHECK == 0) {
@@ -80,6 +91,9 @@ final class MultilingualTokenizer {
                 runOffset = offset;
                 isRunChanged = false;
             }
+            if (character.isEmoji && indexesEmoji && offset >= emojiEnd) {
+                emitEmoji(index, offset, character.utf8.length);
+            }
             isRunChanged |= character.isChanged;
             index += Character.charCount(codePoint);
             offset += character.utf8.length;
@@ -91,6 +105,20 @@ final class MultilingualTokenizer {
         if (compounds.addRun(start, end)) {
             spellings.emitVariants(start, end, unfolded);
         }
+    }
+
+    /** A flag is one word. A skin tone is in its emoji's range but not in its token, so that every tone matches. */
+    private void emitEmoji(int index, int start, int byteCount) {
+        int codePoint = normalized.codePointAt(index);
+        int nextIndex = index + Character.charCount(codePoint);
+        int next = nextIndex < normalized.length() ? normalized.codePointAt(nextIndex) : ' ';
+        boolean isFlag = UCharacter.hasBinaryProperty(codePoint, UProperty.REGIONAL_INDICATOR)
+                && UCharacter.hasBinaryProperty(next, UProperty.REGIONAL_INDICATOR);
+        int length = isFlag ? 2 * byteCount : byteCount;
+        emojiEnd = start
+                + length
+                + (UCharacter.hasBinaryProperty(next, UProperty.EMOJI_MODIFIER) ? EMOJI_MODIFIER_BYTES : 0);
+        consumer.acceptToken(TokenRole.WORD, folded, start, length, start, emojiEnd);
     }
 
     private void emitUnspacedRun(Kind kind, int start, int end) {

@@ -2,6 +2,7 @@ package io.tidemark.text;
 
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** Emits the bare digits of numbers that are written in groups, such as phone numbers, card numbers and amounts. */
 final class NumberScanner {
@@ -18,11 +19,13 @@ final class NumberScanner {
     /** If true, gaps may have spaces, and only ranges with a space are emitted. */
     private final boolean isSpaced;
 
+    private final @Nullable PhoneNumbers phoneNumbers;
     private final RangeTokenConsumer consumer;
     /** The start and the end of each group of the current number. */
     private final IntsRefBuilder groupBounds = new IntsRefBuilder();
 
-    NumberScanner(byte[] text, boolean isSpaced, RangeTokenConsumer consumer) {
+    NumberScanner(byte[] text, boolean isSpaced, @Nullable PhoneNumbers phoneNumbers, RangeTokenConsumer consumer) {
+        this.phoneNumbers = phoneNumbers;
         this.text = text;
         this.isSpaced = isSpaced;
         this.consumer = consumer;
@@ -30,6 +33,14 @@ final class NumberScanner {
 
     static boolean isDigit(byte value) {
         return value >= '0' && value <= '9';
+    }
+
+    static int skipZeros(byte[] digits, int start, int end) {
+        int offset = start;
+        while (offset < end && digits[offset] == '0') {
+            offset++;
+        }
+        return offset;
     }
 
     /** Accepts the next word that has only digits. */
@@ -86,6 +97,9 @@ final class NumberScanner {
         boolean isIdentifier = !needsDots && digitCount >= (dotCount == 0 ? minDigitCount : MIN_DOTTED_DIGITS);
         if (hasSpace == isSpaced && (isIdentifier || (first == 0 && isGroupedByThousands(last)))) {
             consumer.acceptToken(TokenRole.VARIANT, digits, 0, digitCount, start, end);
+            if (phoneNumbers != null) {
+                phoneNumbers.addGroups(digits, digitCount, start, end);
+            }
         }
     }
 

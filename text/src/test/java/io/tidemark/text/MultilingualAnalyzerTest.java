@@ -49,10 +49,35 @@ class MultilingualAnalyzerTest {
             in 2019 over 300 had b12 5 times | in 2019 over 300 had b12 5 times |
             """)
     void emitsPositionalTokensAndVariants(String text, String expectedPositional, @Nullable String expectedVariants) {
+        assertTokens(AnalyzerKind.MULTILINGUAL_REVISION_1, text, expectedPositional, expectedVariants);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            +12025550143          | 12025550143 | 2025550143
+            +442079460958         | 442079460958 | 2079460958
+            00353861234567        | 00353861234567 | 353861234567 861234567
+            030 901820            | 030 901820 | 30 030901820 30901820
+            ada+shop@example      | ada shop example | ada+shop shopexample ada+shopexample ada+shop@example
+            a v2.10.3 b           | a v2 10 3 b | v2.10 10.3 v2.10.3 v 2 2.10 2.10.3 3b
+            a V8 b python3.11     | a v8 b python3 11 | v 8 python3.11 python 3 3.11
+            16GB 1920x1080        | 16gb 1920x1080 | 16 gb 1920 x 1080
+            a 16 GB or 5 кг, 3 kettles | a 16 gb or 5 кг 3 kettles | 16gb 5кг
+            a INV0004711 b, 007, 000 | a inv0004711 b 007 000 | inv4711 4711 7
+            1.05 at 09:05         | 1 05 at 09 05 | 1.05 05at 09:05
+            ok🍋👍🏽❤️ 🇩🇪🇫🇷 Brewo®   | ok 🍋 👍 ❤ 🇩🇪 🇫🇷 brewo |
+            w123 w405 w0 w12      | w123 w405 w0 w12 |
+            """)
+    void emitsTheTokensOfRevision2(String text, String expectedPositional, @Nullable String expectedVariants) {
+        assertTokens(AnalyzerKind.MULTILINGUAL, text, expectedPositional, expectedVariants);
+    }
+
+    private static void assertTokens(
+            AnalyzerKind analyzer, String text, String expectedPositional, @Nullable String expectedVariants) {
         List<String> positional = new ArrayList<>();
         List<String> variants = new ArrayList<>();
         Analyzer.splitText(
-                AnalyzerKind.MULTILINGUAL,
+                analyzer,
                 ByteString.copyFromUtf8(text),
                 (role, buffer, offset, length, _, _) -> (role == TokenRole.WORD || role == TokenRole.CHARACTER
                                 ? positional
@@ -101,7 +126,7 @@ class MultilingualAnalyzerTest {
 
     @Test
     void asciiPathEqualsUnicodePath() {
-        String alphabet = "nNtTc0123456789   '.-#+(),/@\n";
+        String alphabet = "nNtTcV0123456789   '.-#+(),/@\n";
         Random random = new Random(1);
         for (int round = 0; round < 20_000; round++) {
             StringBuilder text = new StringBuilder();
@@ -110,13 +135,13 @@ class MultilingualAnalyzerTest {
                             random.nextInt(4) == 0 ? random.nextInt(128) : alphabet.charAt(index)));
             assertThat(Analyzer.listTokens(AnalyzerKind.MULTILINGUAL, ByteString.copyFromUtf8(text.toString())))
                     .as("%s", text)
-                    .isEqualTo(Analyzer.listTokens(AnalyzerKind.MULTILINGUAL, ByteString.copyFromUtf8(text + "😀")));
+                    .isEqualTo(Analyzer.listTokens(AnalyzerKind.MULTILINGUAL, ByteString.copyFromUtf8(text + "。")));
         }
     }
 
     /** Stored tokens must match later queries, so no upgrade of the JDK, ICU or Lucene may change these checksums. */
     @ParameterizedTest
-    @CsvSource({"STANDARD, d94c5901", "MULTILINGUAL, 49d6f048"})
+    @CsvSource({"STANDARD, d94c5901", "MULTILINGUAL_REVISION_1, 49d6f048", "MULTILINGUAL, 7679f1c2"})
     void tokenizesEveryCodePointAsReleased(AnalyzerKind analyzer, String expectedChecksum) {
         Hasher checksum = Hashing.crc32c().newHasher();
         for (int codePoint = 0; codePoint <= Character.MAX_CODE_POINT; codePoint++) {

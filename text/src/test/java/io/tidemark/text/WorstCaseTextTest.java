@@ -38,6 +38,9 @@ class WorstCaseTextTest {
                 named("largest expansion", "\uFDFA".repeat(349_000)),
                 named("run of y", "y".repeat(1_048_000) + "ing"),
                 named("one compound", "a.".repeat(524_000)),
+                named("one version", "v1" + ".1".repeat(524_000)),
+                named("numbers with units", "1 a ".repeat(262_000)),
+                named("leading zeros", "a" + "0".repeat(1_048_000) + "1"),
                 named("one number", "1 ".repeat(524_000)));
     }
 

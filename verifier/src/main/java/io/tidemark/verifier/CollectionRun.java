@@ -1,6 +1,5 @@
 package io.tidemark.verifier;
 
-import io.tidemark.client.Analyzer;
 import io.tidemark.client.ApiError;
 import io.tidemark.client.ChangesResponse;
 import io.tidemark.client.CollectionSettings;
@@ -15,6 +14,7 @@ import io.tidemark.client.SearchResponse;
 import io.tidemark.client.WriteRequest;
 import io.tidemark.verifier.history.Exchange;
 import io.tidemark.verifier.history.History;
+import io.tidemark.verifier.reference.ReferenceAnalyzer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,8 +65,7 @@ final class CollectionRun {
         this.texts = texts;
         this.settings = settings;
         history = new History(
-                Objects.requireNonNullElse(settings.analyzer(), Analyzer.MULTILINGUAL),
-                Objects.requireNonNullElse(settings.textFields(), Map.of()));
+                ReferenceAnalyzer.fromSettings(settings), Objects.requireNonNullElse(settings.textFields(), Map.of()));
     }
 
     History recordHistory(Load load, Duration duration) throws InterruptedException, ExecutionException {

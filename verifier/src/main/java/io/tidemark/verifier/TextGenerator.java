@@ -20,6 +20,8 @@ final class TextGenerator {
             Đoković djokovic đi Kettloᵀᴹ 1ˢᵗ refund\u200Bfail 555—0143 555ー0143 ｶｷﾞ ｶｷ ﾊﾟｽ ﾊ \
             NL91\u00A0ABNA\u00A00417\u00A01643\u00A000 NL91ABNA0417164300 SW1A\u00A01AA \
             I'd ID l'une lune O'Brien obrien 手机，壳 パス・ワード สมัคร รับ ครับ ค \
+            +12025550143 +442079460958 020\u00A07946\u00A00958 ada+shop@example.com v2.10.1 python3.11 16GB 16\u00A0GB \
+            0004711 4711 INV004711 👍🏽 👍 🇩🇪 \
             billing.teams@example.com""".split(" "));
     private static final List<String> SEPARATORS = List.of(", ", ". ", "_", "\n", " - ", " \"");
 

@@ -40,6 +40,7 @@ public record Verification(
             new CollectionSettings(1, Analyzer.ENGLISH, null),
             new CollectionSettings(1, Analyzer.STANDARD, 70),
             new CollectionSettings(1, null, null),
+            new CollectionSettings(1, null, null).withAnalyzer(Analyzer.MULTILINGUAL, 1),
             new CollectionSettings(1, Analyzer.MULTILINGUAL_ENGLISH, 5).withTextFields(TEXT_FIELDS));
 
     /** @param output receives every request and response as NDJSON; must be thread-safe */

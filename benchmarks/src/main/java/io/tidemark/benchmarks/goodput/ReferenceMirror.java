@@ -14,6 +14,7 @@ import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.verifier.reference.ReferenceAnalyzer;
 import io.tidemark.verifier.reference.ReferenceCollection;
 import java.time.Duration;
 import java.util.HashMap;
@@ -100,7 +101,11 @@ public final class ReferenceMirror implements ReplayListener {
         return collections.computeIfAbsent(
                 collection,
                 _ -> new ReferenceCollection(
-                        analyzer == null ? getClient().getCollection(collection).analyzer() : analyzer));
+                        analyzer == null
+                                ? ReferenceAnalyzer.fromSettings(
+                                        getClient().getCollection(collection).toSettings())
+                                : ReferenceAnalyzer.selectLatest(analyzer),
+                        Map.of()));
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.tidemark.client.SearchRequest;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.verifier.reference.ReferenceAnalyzer;
 import io.tidemark.verifier.reference.ReferenceCollection;
 import io.tidemark.verifier.reference.ResponseChecker;
 import java.io.IOException;
@@ -57,8 +58,8 @@ public record RelevanceEvaluator(TidemarkClient client, String collection, DataS
 
     /** Takes the contents from the file, and only the commit timestamps from the cluster. */
     private ReferenceCollection buildReference() {
-        ReferenceCollection reference =
-                new ReferenceCollection(client.getCollection(collection).analyzer());
+        ReferenceCollection reference = new ReferenceCollection(
+                ReferenceAnalyzer.fromSettings(client.getCollection(collection).toSettings()), Map.of());
         for (List<Document> batch : dataSet.documents().stream()
                 .gather(Gatherers.windowFixed(GET_BATCH_SIZE))
                 .toList()) {

@@ -1,7 +1,7 @@
 package io.tidemark.broker.json;
 
-import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.AnalyzerRevisions;
 import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -88,8 +88,11 @@ public final class Responses {
             if (!collection.getOrigin().isEmpty()) {
                 json.writeStringProperty("origin", collection.getOrigin());
             }
-            json.writeStringProperty(
-                    "analyzer", Ascii.toLowerCase(collection.getAnalyzer().name()));
+            json.writeStringProperty("analyzer", AnalyzerRevisions.getName(collection.getAnalyzer()));
+            int revision = AnalyzerRevisions.getRevision(collection.getAnalyzer());
+            if (revision > 1) {
+                json.writeNumberProperty("analyzer_revision", revision);
+            }
             if (collection.getTextFieldsCount() > 0) {
                 json.writeObjectPropertyStart("text_fields");
                 collection

@@ -1,6 +1,8 @@
 package io.tidemark.cli.bulk;
 
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.AnalyzerRevisions;
 import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
@@ -27,7 +29,9 @@ public final class StoredFormats {
         return CollectionSettings.DEFAULT
                 .withTextFields(textFields.isEmpty() ? null : textFields)
                 .withPartitions(Math.min(collection.getPartitionCount(), clusterPartitionCount))
-                .withAnalyzer(Analyzer.valueOf(collection.getAnalyzer().name()))
+                .withAnalyzer(
+                        Analyzer.valueOf(Ascii.toUpperCase(AnalyzerRevisions.getName(collection.getAnalyzer()))),
+                        AnalyzerRevisions.getRevision(collection.getAnalyzer()))
                 .withVersionUnit(VersionUnit.valueOf(collection.getVersionUnit().name()))
                 .withVectorDimensions(dimensionCount == 0 ? null : dimensionCount);
     }

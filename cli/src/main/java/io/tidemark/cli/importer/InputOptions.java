@@ -129,7 +129,7 @@ public final class InputOptions {
     public CollectionImport.Options createImportOptions(String collection, @Nullable Path checkpointFile) {
         return new CollectionImport.Options(
                 collection,
-                new CollectionSettings(partitionCount, analyzer, dimensionCount, versionUnit, null),
+                new CollectionSettings(partitionCount, analyzer, dimensionCount, versionUnit, null, null),
                 listTextFields(),
                 vectorColumn != null,
                 checkpointFile);

@@ -33,7 +33,7 @@ public final class SettingsBinder {
         this.opener = opener;
     }
 
-    /** An existing collection may have another partition count, and other weights of its text fields. */
+    /** An existing collection may have another partition count and analyzer revision, and other weights of its text fields. */
     public void requireSettings(CollectionSettings exported) {
         CollectionSettings named = options.settings();
         CollectionSettings required = new CollectionSettings(
@@ -43,7 +43,9 @@ public final class SettingsBinder {
                 named.versionUnit() == null
                         ? Objects.requireNonNullElse(exported.versionUnit(), VersionUnit.MILLISECONDS)
                         : named.versionUnit(),
-                exported.textFields());
+                exported.textFields(),
+                // Exports before 0.6.0 have no analyzer_revision.
+                named.analyzer() == null ? Objects.requireNonNullElse(exported.analyzerRevision(), 1) : null);
         CollectionSettings actual =
                 openCollection(named.partitions() == null ? required.withPartitions(exported.partitions()) : required);
         checkSettings(required.withVersionUnit(null).withTextFields(null), actual);

@@ -23,10 +23,12 @@ public record CollectionInfo(
         VersionUnit versionUnit,
         @Nullable Map<String, Integer> textFields,
         long publishedTs,
-        @Nullable String origin) {
+        @Nullable String origin,
+        int analyzerRevision) {
     @JsonCreator
     public CollectionInfo {
         analyzer = Objects.requireNonNullElse(analyzer, Analyzer.STANDARD);
+        analyzerRevision = Math.max(1, analyzerRevision);
         versionUnit = Objects.requireNonNullElse(versionUnit, VersionUnit.MILLISECONDS);
         textFields = textFields == null ? null : Collections.unmodifiableMap(new LinkedHashMap<>(textFields));
     }
@@ -42,10 +44,12 @@ public record CollectionInfo(
                 VersionUnit.MILLISECONDS,
                 null,
                 0,
-                null);
+                null,
+                1);
     }
 
     public CollectionSettings toSettings() {
-        return new CollectionSettings(partitions, analyzer, vectorDimensions, versionUnit, textFields);
+        return new CollectionSettings(
+                partitions, analyzer, vectorDimensions, versionUnit, textFields, analyzerRevision);
     }
 }

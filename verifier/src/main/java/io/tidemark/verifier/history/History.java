@@ -1,6 +1,5 @@
 package io.tidemark.verifier.history;
 
-import io.tidemark.client.Analyzer;
 import io.tidemark.client.ChangesResponse.Change;
 import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.GetRequest;
@@ -10,6 +9,7 @@ import io.tidemark.client.ScanResponse;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.SearchResponse;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.verifier.reference.ReferenceAnalyzer;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * @param changes the change feed, in the order received, through every snapshot that a response names
  */
 public record History(
-        Analyzer analyzer,
+        ReferenceAnalyzer analyzer,
         Map<String, Integer> textFieldWeights,
         Queue<Exchange<WriteRequest, Long>> writes,
         Queue<List<Exchange<SearchRequest, SearchResponse>>> searches,
@@ -35,7 +35,7 @@ public record History(
         Queue<Change> changes) {
     public static final String MARKER_PREFIX = "marker-";
 
-    public History(Analyzer analyzer, Map<String, Integer> textFieldWeights) {
+    public History(ReferenceAnalyzer analyzer, Map<String, Integer> textFieldWeights) {
         this(
                 analyzer,
                 textFieldWeights,

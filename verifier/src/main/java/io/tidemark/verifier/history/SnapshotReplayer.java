@@ -1,8 +1,8 @@
 package io.tidemark.verifier.history;
 
-import io.tidemark.client.Analyzer;
 import io.tidemark.client.ChangesResponse.Change;
 import io.tidemark.client.StoredDocument;
+import io.tidemark.verifier.reference.ReferenceAnalyzer;
 import io.tidemark.verifier.reference.ReferenceCollection;
 import io.tidemark.verifier.reference.WriteResolver;
 import java.util.ArrayList;
@@ -19,14 +19,14 @@ import java.util.function.Consumer;
 final class SnapshotReplayer {
     private static final int WINDOW_CHANGE_COUNT = 5000;
 
-    private final Analyzer analyzer;
+    private final ReferenceAnalyzer analyzer;
     private final Map<String, Integer> textFieldWeights;
     private final NavigableMap<Long, List<Consumer<ReferenceCollection>>> checksByTs = new TreeMap<>();
     private final NavigableMap<Long, List<Consumer<WriteResolver>>> stateChecksByTs = new TreeMap<>();
 
     private record Window(List<Change> changes, List<Consumer<ReferenceCollection>> checks) {}
 
-    SnapshotReplayer(Analyzer analyzer, Map<String, Integer> textFieldWeights) {
+    SnapshotReplayer(ReferenceAnalyzer analyzer, Map<String, Integer> textFieldWeights) {
         this.textFieldWeights = textFieldWeights;
         this.analyzer = analyzer;
     }

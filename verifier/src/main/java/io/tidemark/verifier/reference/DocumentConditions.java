@@ -41,7 +41,7 @@ final class DocumentConditions {
             tokenIds.forEach((token, id) -> prefixTokenIds.set(id, query.matchesPrefix(token)));
         }
         String prefix = query.prefix();
-        if (prefix != null && ReferenceTokenizer.hasStemming(query.analyzer())) {
+        if (prefix != null && query.analyzer().hasStemming()) {
             tokenIds.forEach((token, id) ->
                     possibleStemIds.set(id, prefix.regionMatches(0, token, 0, Math.max(1, token.length() - 2))));
         }

@@ -1,6 +1,5 @@
 package io.tidemark.verifier.reference;
 
-import io.tidemark.client.Analyzer;
 import io.tidemark.client.Highlight;
 import io.tidemark.client.HighlightOptions;
 import io.tidemark.client.StoredDocument;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Checks snippets. The server may choose any windows, but each must be a slice of the text that marks only query
  * tokens. Where the text is ASCII, so that token boundaries need no normalization, it must also mark all of them.
  */
-record HighlightChecker(ReferenceQuery query, Analyzer analyzer, HighlightOptions options) {
+record HighlightChecker(ReferenceQuery query, ReferenceAnalyzer analyzer, HighlightOptions options) {
     private static final Pattern ASCII_TOKEN = Pattern.compile("[A-Za-z0-9]+");
 
     /** Returns the first defect in the {@code snippets} of a hit. Each searched field has its own, in the document's order. */
@@ -102,7 +101,7 @@ record HighlightChecker(ReferenceQuery query, Analyzer analyzer, HighlightOption
 
     private BitSet findAsciiMatches(String text) {
         BitSet expected = new BitSet();
-        if (ReferenceTokenizer.isMultilingual(analyzer)) {
+        if (analyzer.isMultilingual()) {
             ReferenceTokenizer.analyzeText(analyzer, text).stream()
                     .filter(this::isQueryToken)
                     .forEach(token -> expected.set(token.start(), token.end()));

@@ -44,7 +44,7 @@ public final class ReferenceCollection {
     private final Map<Object, Object> attributeValues = new ConcurrentHashMap<>();
     private final Map<String, Operation> histories = new HashMap<>();
     private VersionTable table = new VersionTable();
-    private final Analyzer analyzer;
+    private final ReferenceAnalyzer analyzer;
     private final Map<String, Integer> textFieldWeights;
 
     /** For each set of search fields, the leading rows of {@link #table} with only those fields. */
@@ -61,17 +61,23 @@ public final class ReferenceCollection {
     }
 
     public ReferenceCollection(Analyzer analyzer, Map<String, Integer> textFieldWeights) {
+        this(ReferenceAnalyzer.selectLatest(analyzer), textFieldWeights);
+    }
+
+    public ReferenceCollection(ReferenceAnalyzer analyzer, Map<String, Integer> textFieldWeights) {
         this(analyzer, textFieldWeights, null);
     }
 
     ReferenceCollection(
-            Analyzer analyzer, Map<String, Integer> textFieldWeights, @Nullable QueryStatistics externalStatistics) {
+            ReferenceAnalyzer analyzer,
+            Map<String, Integer> textFieldWeights,
+            @Nullable QueryStatistics externalStatistics) {
         this.textFieldWeights = Map.copyOf(textFieldWeights);
         this.externalStatistics = externalStatistics;
         this.analyzer = analyzer;
     }
 
-    Analyzer getAnalyzer() {
+    ReferenceAnalyzer getAnalyzer() {
         return analyzer;
     }
 

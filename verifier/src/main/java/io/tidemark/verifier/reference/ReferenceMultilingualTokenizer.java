@@ -6,10 +6,12 @@ import com.ibm.icu.text.UnicodeSet;
 import com.ibm.icu.text.UnicodeSet.SpanCondition;
 import io.tidemark.verifier.reference.ReferenceToken.Kind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -24,6 +26,11 @@ final class ReferenceMultilingualTokenizer {
     private static final RunClass SEPARATOR = new RunClass("[^" + BASES + "]");
 
     private static final Pattern CONNECTOR = Pattern.compile("::|[-_./\\\\:@'\"&]");
+    private static final Pattern CONNECTOR_OR_PLUS = Pattern.compile(CONNECTOR.pattern() + "|\\+");
+    private static final UnicodeSet EMOJI =
+            new UnicodeSet("[[:Extended_Pictographic:][:Regional_Indicator:]-[©®]]").freeze();
+    private static final Pattern EMOJI_WORD =
+            Pattern.compile("([\\x{1F1E6}-\\x{1F1FF}]{2})|(.)[\\x{1F3FB}-\\x{1F3FF}]?", Pattern.DOTALL);
     private static final Pattern DROPPED_CONNECTOR = Pattern.compile("[-_/\\\\:@'\"&]|(?<!\\d)\\.|\\.(?!\\d)");
     private static final Pattern CONTRACTION =
             Pattern.compile("(?:i|you|s?he|it|we|they|who|what|where|how|that|t?here|let)'(?:[dms]|ll|[rv]e)"
@@ -58,12 +65,16 @@ final class ReferenceMultilingualTokenizer {
     private record Run(RunClass runClass, String unfolded, int start, int end) {}
 
     private final List<Run> runs = new ArrayList<>();
+    private final Pattern connector;
     private final String folded;
     private final List<ReferenceToken> positionalTokens = new ArrayList<>();
     private final List<ReferenceToken> spacedWords = new ArrayList<>();
     private final List<ReferenceToken> variants = new ArrayList<>();
+    private final List<ReferenceToken> groupedNumbers = new ArrayList<>();
+    private final List<ReferenceToken> emoji = new ArrayList<>();
 
-    private ReferenceMultilingualTokenizer(String normalized) {
+    private ReferenceMultilingualTokenizer(int revision, String normalized) {
+        connector = revision == 1 ? CONNECTOR : CONNECTOR_OR_PLUS;
         StringBuilder builder = new StringBuilder();
         for (int index = 0; index < normalized.length(); ) {
             RunClass runClass = classifyCharacter(normalized.codePointAt(index));
@@ -73,19 +84,28 @@ final class ReferenceMultilingualTokenizer {
             builder.append(ReferenceFolding.foldText(unfolded));
             if (!runClass.equals(SEPARATOR)) {
                 runs.add(new Run(runClass, unfolded, start, builder.length()));
+            } else if (revision >= 2) {
+                addEmoji(unfolded, start);
             }
             index = end;
         }
         folded = builder.toString();
     }
 
-    static List<ReferenceToken> tokenizeText(String text) {
+    static List<ReferenceToken> tokenizeText(int revision, String text) {
         ReferenceMultilingualTokenizer tokenizer =
-                new ReferenceMultilingualTokenizer(ReferenceFolding.normalizeText(text));
+                new ReferenceMultilingualTokenizer(revision, ReferenceFolding.normalizeText(text));
         tokenizer.addWords();
-        tokenizer.groupWords(tokenizer.spacedWords, CONNECTOR).forEach(tokenizer::addCompoundVariants);
+        tokenizer.groupWords(tokenizer.spacedWords, tokenizer.connector).forEach(tokenizer::addCompoundVariants);
         tokenizer.addNumberVariants();
         tokenizer.variants.addAll(ReferenceCodes.findCodes(tokenizer.folded, tokenizer.spacedWords));
+        tokenizer.variants.addAll(tokenizer.groupedNumbers);
+        if (revision >= 2) {
+            tokenizer.variants.addAll(
+                    ReferenceNumerals.findVariants(tokenizer.folded, tokenizer.spacedWords, tokenizer.groupedNumbers));
+            tokenizer.positionalTokens.addAll(tokenizer.emoji);
+            tokenizer.positionalTokens.sort(Comparator.comparingInt(ReferenceToken::start));
+        }
         return Stream.concat(tokenizer.positionalTokens.stream(), tokenizer.variants.stream())
                 .toList();
     }
@@ -101,6 +121,18 @@ final class ReferenceMultilingualTokenizer {
             }
         }
         return SEPARATOR;
+    }
+
+    /** {@code separators} is normalized text that starts at {@code start} of the folded text. */
+    private void addEmoji(String separators, int start) {
+        int offset = start;
+        for (Matcher word = EMOJI_WORD.matcher(separators); word.find(); ) {
+            int end = offset + ReferenceFolding.foldText(word.group()).length();
+            if (EMOJI.contains(word.group().codePointAt(0))) {
+                emoji.add(new ReferenceToken(Kind.WORD, word.group(word.group(1) == null ? 2 : 1), offset, end));
+            }
+            offset = end;
+        }
     }
 
     private void addWords() {
@@ -195,8 +227,8 @@ final class ReferenceMultilingualTokenizer {
         }
     }
 
-    private static ReferenceToken joinWords(ReferenceToken slice) {
-        return DIGITS.matcher(CONNECTOR.matcher(slice.term()).replaceAll("")).matches()
+    private ReferenceToken joinWords(ReferenceToken slice) {
+        return DIGITS.matcher(connector.matcher(slice.term()).replaceAll("")).matches()
                 ? slice
                 : new ReferenceToken(
                         slice.kind(),
@@ -231,7 +263,7 @@ final class ReferenceMultilingualTokenizer {
                         };
                 boolean isAmount = first == 0 && THOUSANDS.matcher(range.term()).matches();
                 if (range.term().contains(" ") == requiresSpace && (isIdentifier || isAmount)) {
-                    variants.add(new ReferenceToken(Kind.VARIANT, digits, range.start(), range.end()));
+                    groupedNumbers.add(new ReferenceToken(Kind.VARIANT, digits, range.start(), range.end()));
                 }
             }
         }

@@ -1,7 +1,6 @@
 package io.tidemark.verifier.reference;
 
 import com.ibm.icu.text.UnicodeSet;
-import io.tidemark.client.Analyzer;
 import io.tidemark.verifier.reference.ReferenceToken.Kind;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,8 +18,8 @@ record ReferencePhrase(List<String> units, boolean hasUnspacedRun) {
     private static final UnicodeSet SOUTHEAST_ASIAN_AND_HANGUL =
             new UnicodeSet("[:sc=Hang:]").addAll(SOUTHEAST_ASIAN).freeze();
 
-    static ReferencePhrase fromTokens(Analyzer analyzer, List<ReferenceToken> tokens) {
-        UnicodeSet bounded = ReferenceTokenizer.isMultilingual(analyzer) ? SOUTHEAST_ASIAN_AND_HANGUL : SOUTHEAST_ASIAN;
+    static ReferencePhrase fromTokens(ReferenceAnalyzer analyzer, List<ReferenceToken> tokens) {
+        UnicodeSet bounded = analyzer.isMultilingual() ? SOUTHEAST_ASIAN_AND_HANGUL : SOUTHEAST_ASIAN;
         List<String> units = new ArrayList<>();
         boolean hasUnspacedRun = false;
         int previousEnd = 0;
@@ -47,7 +46,7 @@ record ReferencePhrase(List<String> units, boolean hasUnspacedRun) {
         return new ReferencePhrase(units, hasUnspacedRun);
     }
 
-    boolean matchesText(Analyzer analyzer, String text) {
+    boolean matchesText(ReferenceAnalyzer analyzer, String text) {
         List<ReferenceToken> tokens = TokenCache.analyzeText(analyzer, text);
         return Collections.indexOfSubList(fromTokens(analyzer, tokens).units(), units) >= 0
                 || tokens.stream()

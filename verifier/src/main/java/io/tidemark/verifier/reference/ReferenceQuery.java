@@ -3,7 +3,6 @@ package io.tidemark.verifier.reference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ibm.icu.text.Normalizer2;
-import io.tidemark.client.Analyzer;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.verifier.reference.ReferenceToken.Kind;
 import java.util.ArrayList;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param prefix the last word before stemming, if it is a prefix clause
  */
 record ReferenceQuery(
-        Analyzer analyzer,
+        ReferenceAnalyzer analyzer,
         List<String> standardTokens,
         List<String> terms,
         List<ReferenceToken> words,
@@ -56,8 +55,8 @@ record ReferenceQuery(
 
     private record Piece(
             Role role, String text, List<ReferenceToken> tokens, Map<ReferenceToken, List<String>> synonymsByWord) {
-        Stream<List<String>> streamClauses(Analyzer analyzer, Set<String> terms) {
-            List<ReferenceToken> stems = ReferenceTokenizer.isMultilingual(analyzer) ? listParticleStems() : List.of();
+        Stream<List<String>> streamClauses(ReferenceAnalyzer analyzer, Set<String> terms) {
+            List<ReferenceToken> stems = analyzer.isMultilingual() ? listParticleStems() : List.of();
             List<ReferenceToken> variants = Stream.concat(tokens.stream(), stems.stream())
                     .filter(token -> token.isQueryVariant() && terms.contains(token.term()))
                     .toList();
@@ -74,7 +73,7 @@ record ReferenceQuery(
         }
 
         /** Replaces the corrected words, and adds each synonym as a variant that covers one word. */
-        Piece rewriteWords(Analyzer analyzer, Map<String, String> corrections, ReferenceSynonyms synonyms) {
+        Piece rewriteWords(ReferenceAnalyzer analyzer, Map<String, String> corrections, ReferenceSynonyms synonyms) {
             Piece corrected = new Piece(
                     role,
                     text,
@@ -89,8 +88,7 @@ record ReferenceQuery(
                                     : token)
                             .toList(),
                     Map.of());
-            List<ReferenceToken> stems =
-                    ReferenceTokenizer.isMultilingual(analyzer) ? corrected.listParticleStems() : List.of();
+            List<ReferenceToken> stems = analyzer.isMultilingual() ? corrected.listParticleStems() : List.of();
             List<ReferenceToken> variants = Stream.concat(tokens.stream(), stems.stream())
                     .filter(token -> token.isQueryVariant()
                             && !synonyms.listSynonyms(token.term()).isEmpty())
@@ -129,11 +127,12 @@ record ReferenceQuery(
         }
     }
 
-    static ReferenceQuery parseQuery(SearchRequest request, Analyzer analyzer) {
+    static ReferenceQuery parseQuery(SearchRequest request, ReferenceAnalyzer analyzer) {
         return parseQuery(request, analyzer, Map.of());
     }
 
-    static ReferenceQuery parseQuery(SearchRequest request, Analyzer analyzer, Map<String, String> corrections) {
+    static ReferenceQuery parseQuery(
+            SearchRequest request, ReferenceAnalyzer analyzer, Map<String, String> corrections) {
         List<Piece> pieces = splitPieces(request, analyzer);
         if (request.synonyms() != null || !corrections.isEmpty()) {
             ReferenceSynonyms synonyms = ReferenceSynonyms.analyzeGroups(
@@ -150,9 +149,8 @@ record ReferenceQuery(
                 && !TRAILING_WHITESPACE.matcher(request.query()).find();
         String prefix =
                 hasPrefix ? listWords(pieces.getLast().tokens()).getLast().unstemmed() : null;
-        List<String> voicedForms = prefix != null && ReferenceTokenizer.isMultilingual(analyzer)
-                ? listVoicedForms(request.query(), prefix)
-                : List.of();
+        List<String> voicedForms =
+                prefix != null && analyzer.isMultilingual() ? listVoicedForms(request.query(), prefix) : List.of();
         List<String> terms = listTerms(Stream.concat(
                         scoringPieces.stream().flatMap(piece -> piece.tokens().stream()),
                         Stream.concat(
@@ -233,7 +231,7 @@ record ReferenceQuery(
     }
 
     /** Quotes and hyphens at the ends of a piece change no token, so they can stay in its text. */
-    private static List<Piece> splitPieces(SearchRequest request, Analyzer analyzer) {
+    private static List<Piece> splitPieces(SearchRequest request, ReferenceAnalyzer analyzer) {
         String query = request.query();
         List<String> operators = new ArrayList<>();
         if (request.exclusions()) {
@@ -256,11 +254,11 @@ record ReferenceQuery(
         return pieces;
     }
 
-    private static void addPiece(List<Piece> pieces, Analyzer analyzer, Role role, String text) {
+    private static void addPiece(List<Piece> pieces, ReferenceAnalyzer analyzer, Role role, String text) {
         pieces.add(new Piece(role, text, ReferenceTokenizer.analyzeText(analyzer, text), Map.of()));
     }
 
-    private static List<ReferencePhrase> listPhrases(Analyzer analyzer, List<Piece> pieces, Role role) {
+    private static List<ReferencePhrase> listPhrases(ReferenceAnalyzer analyzer, List<Piece> pieces, Role role) {
         return pieces.stream()
                 .filter(piece -> piece.role() == role)
                 .map(piece -> ReferencePhrase.fromTokens(analyzer, piece.tokens()))

@@ -1,6 +1,5 @@
 package io.tidemark.verifier.reference;
 
-import io.tidemark.client.Analyzer;
 import io.tidemark.verifier.reference.ReferenceToken.Kind;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
@@ -8,7 +7,7 @@ import java.util.List;
 
 /** The groups of {@code synonyms}, as indexed tokens. */
 record ReferenceSynonyms(List<List<String>> groups) {
-    static ReferenceSynonyms analyzeGroups(List<List<String>> groups, Analyzer analyzer) {
+    static ReferenceSynonyms analyzeGroups(List<List<String>> groups, ReferenceAnalyzer analyzer) {
         return new ReferenceSynonyms(groups.stream()
                 .map(group ->
                         group.stream().map(text -> analyzeWord(text, analyzer)).toList())
@@ -23,7 +22,7 @@ record ReferenceSynonyms(List<List<String>> groups) {
                 .toList();
     }
 
-    private static String analyzeWord(String text, Analyzer analyzer) {
+    private static String analyzeWord(String text, ReferenceAnalyzer analyzer) {
         List<ReferenceToken> tokens = ReferenceTokenizer.analyzeText(analyzer, text);
         List<ReferenceToken> words =
                 tokens.stream().filter(token -> token.kind() == Kind.WORD).toList();

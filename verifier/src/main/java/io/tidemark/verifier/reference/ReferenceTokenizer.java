@@ -4,7 +4,6 @@ import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.lang.UCharacterCategory;
 import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Normalizer2;
-import io.tidemark.client.Analyzer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -45,23 +44,15 @@ public final class ReferenceTokenizer {
     }
 
     /** Returns the tokens that a collection with {@code analyzer} indexes: those with a position, then the variants. */
-    static List<ReferenceToken> analyzeText(Analyzer analyzer, String text) {
-        Stream<ReferenceToken> tokens = isMultilingual(analyzer)
-                ? ReferenceMultilingualTokenizer.tokenizeText(text).stream()
+    static List<ReferenceToken> analyzeText(ReferenceAnalyzer analyzer, String text) {
+        Stream<ReferenceToken> tokens = analyzer.isMultilingual()
+                ? ReferenceMultilingualTokenizer.tokenizeText(analyzer.revision(), text).stream()
                 : listStandardTokens(text).stream();
-        return (hasStemming(analyzer) ? tokens.map(ReferenceToken::applyStemmer) : tokens).toList();
+        return (analyzer.hasStemming() ? tokens.map(ReferenceToken::applyStemmer) : tokens).toList();
     }
 
-    public static List<String> listIndexedTokens(Analyzer analyzer, String text) {
+    public static List<String> listIndexedTokens(ReferenceAnalyzer analyzer, String text) {
         return analyzeText(analyzer, text).stream().map(ReferenceToken::term).toList();
-    }
-
-    static boolean isMultilingual(Analyzer analyzer) {
-        return analyzer == Analyzer.MULTILINGUAL || analyzer == Analyzer.MULTILINGUAL_ENGLISH;
-    }
-
-    static boolean hasStemming(Analyzer analyzer) {
-        return analyzer == Analyzer.ENGLISH || analyzer == Analyzer.MULTILINGUAL_ENGLISH;
     }
 
     private static String stripLatinAccents(String text) {

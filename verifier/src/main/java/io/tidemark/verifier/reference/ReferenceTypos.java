@@ -83,7 +83,7 @@ final class ReferenceTypos {
     }
 
     private Set<String> listEditedStems(String word) {
-        if (!ReferenceTokenizer.hasStemming(query.analyzer()) || !word.matches("[a-z]+")) {
+        if (!query.analyzer().hasStemming() || !word.matches("[a-z]+")) {
             return Set.of();
         }
         List<StringBuilder> edits = new ArrayList<>();

@@ -1,6 +1,5 @@
 package io.tidemark.verifier.reference;
 
-import io.tidemark.client.Analyzer;
 import io.tidemark.client.Document;
 import io.tidemark.client.Hit;
 import io.tidemark.client.SearchRequest;
@@ -174,7 +173,7 @@ public final class StreamedReference {
         keywordBest = Stream.generate(BestVersions::new).limit(answers.size()).toList();
         vectorBest = Stream.generate(BestVersions::new).limit(answers.size()).toList();
         for (int answer = 0; answer < answers.size(); answer++) {
-            ReferenceQuery query = ReferenceQuery.parseQuery(answers.get(answer).request(), Analyzer.STANDARD);
+            ReferenceQuery query = ReferenceQuery.parseQuery(answers.get(answer).request(), ReferenceAnalyzer.STANDARD);
             int index = firstUses[answer];
             for (String term : query.terms()) {
                 usesByTerm.computeIfAbsent(term, _ -> new ArrayList<>()).add(new TermUse(answer, index++));
@@ -306,7 +305,7 @@ public final class StreamedReference {
     private ReferenceCollection buildExcerpt(int answer, QueryStatistics statistics, Candidates candidates) {
         Map<String, Long> claimedTimestamps = new HashMap<>();
         streamHits(answer).forEach(hit -> claimedTimestamps.put(hit.id(), hit.commitTs()));
-        ReferenceCollection excerpt = new ReferenceCollection(Analyzer.STANDARD, Map.of(), statistics);
+        ReferenceCollection excerpt = new ReferenceCollection(ReferenceAnalyzer.STANDARD, Map.of(), statistics);
         candidates
                 .streamVersions(answer)
                 .filter(version -> version.commitTs() <= snapshots[answer] && snapshots[answer] < version.endTs())

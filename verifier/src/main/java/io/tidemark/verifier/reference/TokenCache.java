@@ -1,6 +1,5 @@
 package io.tidemark.verifier.reference;
 
-import io.tidemark.client.Analyzer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,12 +12,12 @@ final class TokenCache {
     private static final Map<Key, List<ReferenceToken>> TOKENS = new ConcurrentHashMap<>();
     private static final AtomicLong TOKEN_COUNT = new AtomicLong();
 
-    private record Key(Analyzer analyzer, String text) {}
+    private record Key(ReferenceAnalyzer analyzer, String text) {}
 
     private TokenCache() {}
 
     /** As {@link ReferenceTokenizer#analyzeText}. */
-    static List<ReferenceToken> analyzeText(Analyzer analyzer, String text) {
+    static List<ReferenceToken> analyzeText(ReferenceAnalyzer analyzer, String text) {
         Key key = new Key(analyzer, text);
         List<ReferenceToken> tokens = TOKENS.get(key);
         if (tokens == null) {

@@ -19,6 +19,7 @@ import io.tidemark.client.SearchResponse;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.verifier.reference.ReferenceAnalyzer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class HistoryCheckerTest {
     private static final long SECOND = 1_000_000_000;
 
-    private final History history = new History(Analyzer.STANDARD, Map.of());
+    private final History history = new History(ReferenceAnalyzer.selectLatest(Analyzer.STANDARD), Map.of());
 
     private static WriteRequest createWrite(long number) {
         return new WriteRequest(List.of(new Document("t", "v" + number)), List.of(History.MARKER_PREFIX + number));

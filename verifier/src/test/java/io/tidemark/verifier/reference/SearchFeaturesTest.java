@@ -168,7 +168,9 @@ class SearchFeaturesTest {
     @Test
     void rejectsWrongSnippets() {
         HighlightChecker checker = new HighlightChecker(
-                ReferenceQuery.parseQuery(KEYWORD, Analyzer.ENGLISH), Analyzer.ENGLISH, HighlightOptions.DEFAULT);
+                ReferenceQuery.parseQuery(KEYWORD, collection.getAnalyzer()),
+                collection.getAnalyzer(),
+                HighlightOptions.DEFAULT);
         Highlight.Match first = new Highlight.Match(2, 9);
         Highlight.Match second = new Highlight.Match(10, 16);
         String text = "Refunds refund";

@@ -1,5 +1,6 @@
 package io.tidemark.broker.api.admin;
 
+import io.tidemark.api.AnalyzerRevisions;
 import io.tidemark.api.Limits;
 import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.CreateCollection;
@@ -27,7 +28,7 @@ public final class AdminParser {
             for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
                 readSetting(input, name, settings, clusterPartitionCount, "");
             }
-            return settings.build();
+            return buildSettings(settings);
         });
     }
 
@@ -36,6 +37,14 @@ public final class AdminParser {
                 .setName(collectionName)
                 .setAnalyzer(AnalyzerKind.MULTILINGUAL)
                 .setIsAnalyzerOmitted(true);
+    }
+
+    static CreateCollection buildSettings(CreateCollection.Builder settings) {
+        if (settings.getAnalyzerRevision() != 0) {
+            settings.setAnalyzer(
+                    AnalyzerRevisions.selectRevision(settings.getAnalyzer(), settings.getAnalyzerRevision()));
+        }
+        return settings.build();
     }
 
     /** @param otherFieldNames precedes the names of the settings in the refusal of an unknown field */
@@ -48,6 +57,8 @@ public final class AdminParser {
         switch (name) {
             case "partitions" -> settings.setPartitionCount(input.readOptionalInteger(1, clusterPartitionCount, 0));
             case "analyzer" -> settings.setIsAnalyzerOmitted(input.isNull()).setAnalyzer(readAnalyzer(input));
+            case "analyzer_revision" ->
+                settings.setAnalyzerRevision(input.readOptionalInteger(1, Integer.MAX_VALUE, 0));
             case "version_unit" -> {
                 if (!input.isNull()) {
                     settings.setVersionUnit(readVersionUnit(input));
@@ -57,8 +68,8 @@ public final class AdminParser {
             case "vector_dimensions" ->
                 settings.setVectorDimensionCount(input.readOptionalInteger(1, Limits.MAX_VECTOR_DIMENSION_COUNT, 0));
             default ->
-                throw input.refuseField(
-                        otherFieldNames + "partitions, analyzer, text_fields, version_unit or vector_dimensions");
+                throw input.refuseField(otherFieldNames
+                        + "partitions, analyzer, analyzer_revision, text_fields, version_unit or vector_dimensions");
         }
     }
 

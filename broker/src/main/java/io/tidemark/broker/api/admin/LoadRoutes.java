@@ -125,7 +125,7 @@ record LoadRoutes(ControllerClient controller) {
         long suffix = Hashing.sha256().hashUnencodedChars(loadId).asLong();
         command.setName(CollectionNames.createHiddenName(Exchange.checkCollectionName(command.getName()), suffix));
         boolean dropsPredecessor = replaces;
-        return deadline -> startLoad(command.build(), dropsPredecessor, deadline);
+        return deadline -> startLoad(AdminParser.buildSettings(command), dropsPredecessor, deadline);
     }
 
     private static UpdateLoad readUpdate(JsonInput input) {

@@ -24,7 +24,7 @@ public final class PublishParser {
                     default -> AdminParser.readSetting(input, name, command, clusterPartitionCount, "ttl_ms, origin, ");
                 }
             }
-            return command.build();
+            return AdminParser.buildSettings(command);
         });
     }
 

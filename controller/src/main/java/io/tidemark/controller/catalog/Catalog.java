@@ -1,8 +1,10 @@
 package io.tidemark.controller.catalog;
 
+import io.tidemark.api.AnalyzerRevisions;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Partitioning;
+import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.api.proto.DropCollection;
@@ -97,7 +99,7 @@ public final class Catalog {
                             || existing.getId()
                                     < endCollectionIdByPartitionCount.getOrDefault(existing.getPartitionCount(), 0L));
             if ((existing.getPartitionCount() != partitionCount && !repeatsDefault)
-                    || (!command.getIsAnalyzerOmitted() && existing.getAnalyzerValue() != command.getAnalyzerValue())
+                    || !acceptsAnalyzer(command, existing.getAnalyzer())
                     || (command.hasVersionUnit() && existing.getVersionUnit() != command.getVersionUnit())
                     || !existing.getTextFieldsList().equals(command.getTextFieldsList())
                     || existing.getVectorDimensionCount() != command.getVectorDimensionCount()) {
@@ -327,12 +329,20 @@ public final class Catalog {
         snapshot.putAllEndCollectionIdByPartitionCount(endCollectionIdByPartitionCount);
     }
 
+    private static boolean acceptsAnalyzer(CreateCollection command, AnalyzerKind existing) {
+        return (command.getIsAnalyzerOmitted()
+                        || AnalyzerRevisions.getName(existing).equals(AnalyzerRevisions.getName(command.getAnalyzer())))
+                && (command.getAnalyzerRevision() == 0
+                        || command.getAnalyzerRevision() == AnalyzerRevisions.getRevision(existing));
+    }
+
     private static String formatSettings(Collection collection) {
         int dimensionCount = collection.getVectorDimensionCount();
-        return formatTextFields(collection) + ", version_unit="
+        return "analyzer_revision=" + AnalyzerRevisions.getRevision(collection.getAnalyzer()) + ", "
+                + formatTextFields(collection) + ", version_unit="
                 + collection.getVersionUnit().name().toLowerCase(Locale.ROOT) + ", partitions="
                 + collection.getPartitionCount() + ", analyzer="
-                + collection.getAnalyzer().name().toLowerCase(Locale.ROOT)
+                + AnalyzerRevisions.getName(collection.getAnalyzer())
                 + (dimensionCount == 0 ? " and no vector_dimensions" : " and vector_dimensions=" + dimensionCount);
     }
 

@@ -24,7 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Each collection has one document, whose emoji only revision 2 indexes. */
 class AnalyzerRevisionTest {
-    private static final CollectionSettings FIRST_REVISION = CollectionSettings.DEFAULT.withAnalyzer(Analyzer.MULTILINGUAL, 1);
+    private static final CollectionSettings FIRST_REVISION =
+            CollectionSettings.DEFAULT.withAnalyzer(Analyzer.MULTILINGUAL, 1);
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     private static Path directory;
@@ -34,7 +35,8 @@ class AnalyzerRevisionTest {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        cluster = LocalCluster.start(new LocalCluster.Options(directory.resolve("cluster"), 0, 2, 1, 3, Map.of("flush_interval", "1s")));
+        cluster = LocalCluster.start(
+                new LocalCluster.Options(directory.resolve("cluster"), 0, 2, 1, 3, Map.of("flush_interval", "1s")));
         client = TestClients.createRetryingClient(cluster.getBrokers());
     }
 
@@ -53,8 +55,10 @@ class AnalyzerRevisionTest {
 
         assertRevision("old", 1);
         assertRevision("new", 2);
-        assertThatThrownBy(() -> client.createCollection("new", FIRST_REVISION)).hasMessageContaining("exists with analyzer_revision=2");
-        assertThatThrownBy(() -> client.createCollection("invalid", CollectionSettings.DEFAULT.withAnalyzer(Analyzer.STANDARD, 2)))
+        assertThatThrownBy(() -> client.createCollection("new", FIRST_REVISION))
+                .hasMessageContaining("exists with analyzer_revision=2");
+        assertThatThrownBy(() -> client.createCollection(
+                        "invalid", CollectionSettings.DEFAULT.withAnalyzer(Analyzer.STANDARD, 2)))
                 .hasMessageContaining("the latest revision of analyzer 'standard' in this release is 1");
     }
 
@@ -66,7 +70,11 @@ class AnalyzerRevisionTest {
         runCommand("backup", "--object-store=" + directory.resolve("cluster/objects"), "--to=" + backup);
 
         for (int revision : List.of(1, 2)) {
-            runCommand("recover", "--object-store=" + backup, "--collection=saved-" + revision, "--as=recovered-" + revision);
+            runCommand(
+                    "recover",
+                    "--object-store=" + backup,
+                    "--collection=saved-" + revision,
+                    "--as=recovered-" + revision);
             assertRevision("recovered-" + revision, revision);
         }
         runCommand("reindex", "--collection=recovered-1");
@@ -96,7 +104,8 @@ class AnalyzerRevisionTest {
     }
 
     private static void runCommand(String name, String... arguments) {
-        CommandResult.runCommand(cluster.getBrokers().getFirst(), name, arguments).requireSuccess();
+        CommandResult.runCommand(cluster.getBrokers().getFirst(), name, arguments)
+                .requireSuccess();
     }
 
     private static void createCollection(String name, CollectionSettings settings) {
@@ -108,7 +117,12 @@ class AnalyzerRevisionTest {
         long snapshotTs = client.getCollection(name).snapshotTs();
         assertThat(client.getCollection(name).analyzerRevision()).as(name).isEqualTo(expectedRevision);
         for (String query : List.of("reacted", "🍋")) {
-            assertThat(client.search(name, SearchRequest.of(query).withMode(SearchMode.KEYWORD).withMinTs(snapshotTs)).hits())
+            assertThat(client.search(
+                                    name,
+                                    SearchRequest.of(query)
+                                            .withMode(SearchMode.KEYWORD)
+                                            .withMinTs(snapshotTs))
+                            .hits())
                     .as("%s in %s", query, name)
                     .hasSize(query.equals("reacted") || expectedRevision == 2 ? 1 : 0);
         }

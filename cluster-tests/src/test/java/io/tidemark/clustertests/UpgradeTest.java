@@ -52,7 +52,9 @@ class UpgradeTest {
                 LocalCluster cluster = LocalCluster.start(new LocalCluster.Options(directory, 0, 2, 1, 3, SETTINGS))) {
             broker = cluster.getBrokers().getFirst();
             verifyExchanges(exchanges, release, hasEqualWeights);
-            assertThat(sendRequest("GET", "/v1/collections/tickets", "").body()).contains("analyzer").doesNotContain("analyzer_revision");
+            assertThat(sendRequest("GET", "/v1/collections/tickets", "").body())
+                    .contains("analyzer")
+                    .doesNotContain("analyzer_revision");
             for (String reader : List.of("keyword-reader-0", "vector-reader-0")) {
                 String readerLog = Files.readString(directory.resolve("logs").resolve(reader + ".log"));
                 assertThat(readerLog).doesNotContain("downloading it again");

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class CompoundScanner {
     /** Of two bytes, keeps the first and the bits that tell an ASCII letter from the other first bytes of a run. */
     private static final int BYTE_AND_LETTER_MASK = 0xC0FF;
+
     private static final int SPACE_AND_LETTER = ' ' | 0x40 << Byte.SIZE;
 
     private final byte[] text;

@@ -74,6 +74,57 @@ test("a misspelled or mistyped filter field is reported", async (context) => {
   }
 });
 
+test("a correction is shown while it applies", async (context) => {
+  const page = await openConsole(context, "typos", { a: "broken kettle", b: "broken toaster" });
+  await page.getByLabel("All words").check();
+  await submitSearch(page, "typos", "brokn ketle");
+  assert.deepEqual(await listHitIds(page, "keyword"), []);
+  const notice = page.locator("#corrections");
+  assert.ok(await notice.isHidden());
+
+  await page.getByLabel("Typos").check();
+  await waitForResults(page);
+  assert.equal(await notice.innerText(), "Searched for broken in place of brokn, and for kettle in place of ketle.");
+  assert.deepEqual(await listHitIds(page, "hybrid"), ["a"]);
+  assert.deepEqual(await page.locator("#keyword-lane mark").allTextContents(), ["broken", "kettle"]);
+  assert.equal(await page.locator("#ignored-options").innerText(), "Ignores: All words, Typos");
+
+  for (const query of ["broken kettle", ""]) {
+    await submitSearch(page, "typos", "ketle");
+    assert.ok(await notice.isVisible());
+    await submitSearch(page, "typos", query);
+    assert.ok(await notice.isHidden());
+  }
+});
+
+test("a collapsed list has one hit for each value, and names the value", async (context) => {
+  const page = await openConsole(context, "chunks", {});
+  await fixture.writeDocuments("chunks", {
+    upserts: [
+      { id: "a-1", text: "kettle", attributes: { article: "<b>a</b>" } },
+      { id: "a-2", text: "kettle lid", attributes: { article: "<b>a</b>" } },
+      { id: "b-1", text: "kettle lid leaks", attributes: { article: 7 } },
+      { id: "c", text: "kettle lid leaks at night" },
+    ],
+  });
+  await submitSearch(page, "chunks", "kettle");
+  await page.getByLabel("Collapse by").fill("article");
+  await waitForResults(page);
+  for (const mode of MODES) {
+    assert.deepEqual((await listHitIds(page, mode)).sort(), ["a-1", "b-1", "c"]);
+    assert.deepEqual(await page.locator(`#${mode}-lane .collapse-value`).allTextContents(), [
+      'Best of article "<b>a</b>"',
+      "Best of article 7",
+    ]);
+  }
+
+  await page.getByLabel("Collapse by").fill("constructor");
+  await waitForResults(page);
+  assert.equal((await listHitIds(page, "keyword")).length, 4);
+  assert.equal(await page.locator(".collapse-value").count(), 0);
+  assert.match(await page.locator("#unknown-fields").innerText(), /"constructor"/);
+});
+
 test("a pasted query can have 8,192 distinct words", async (context) => {
   const words = Array.from({ length: 8192 }, (_, index) =>
     `${index}`.replace(/\d/g, (digit) => "abcdefghij".charAt(Number(digit))),

@@ -8,7 +8,7 @@
  *   matches: {start: number, end: number}[]}} Highlight
  * @typedef {{id: string, text?: string, texts?: Record<string, string>, attributes: Record<string, unknown>,
  *   commit_ts: number, score: number, keyword?: LaneRank, vector?: LaneRank, highlights?: Highlight[]}} Hit
- * @typedef {{snapshot_ts: number, hits: Hit[], unknown_fields?: string[]}} Page
+ * @typedef {{snapshot_ts: number, hits: Hit[], unknown_fields?: string[], corrections?: Record<string, string>}} Page
  * @typedef {{pin_id: string, snapshot_ts: number, expires_ts: number}} Pin
  * @typedef {{partition: number, lag_ms: number | null, delta_row_count: number, segment_count: number,
  *   keyword_readers: string[], vector_readers: string[]}} Partition

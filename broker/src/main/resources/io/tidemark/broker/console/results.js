@@ -23,8 +23,9 @@ const hitsByItem = new WeakMap();
  * @param {Mode} mode
  * @param {Page | ApiError | string} outcome a page, an error or a hint
  * @param {number} [elapsedMs]
+ * @param {string} [collapseField] the page's `collapse`
  */
-export function showOutcome(mode, outcome, elapsedMs) {
+export function showOutcome(mode, outcome, elapsedMs, collapseField) {
   const body = getElement(`#${mode}-lane .lane-body`, HTMLElement);
   getElement(`#${mode}-lane output`, HTMLOutputElement).value =
     elapsedMs === undefined ? "" : `${elapsedMs.toFixed(0)} ms`;
@@ -37,7 +38,7 @@ export function showOutcome(mode, outcome, elapsedMs) {
   } else if (outcome.hits.length === 0) {
     body.replaceChildren(createElement("p", "notice", "No hits at this snapshot."));
   } else {
-    showHits(body, outcome.hits, mode);
+    showHits(body, outcome.hits, mode, collapseField);
   }
 }
 
@@ -46,8 +47,9 @@ export function showOutcome(mode, outcome, elapsedMs) {
  * @param {HTMLElement} body
  * @param {Hit[]} hits
  * @param {Mode} mode
+ * @param {string | undefined} collapseField
  */
-function showHits(body, hits, mode) {
+function showHits(body, hits, mode, collapseField) {
   const list = body.querySelector("ol") ?? createElement("ol", "hits");
   if (!list.isConnected) {
     body.replaceChildren(list);
@@ -55,7 +57,9 @@ function showHits(body, hits, mode) {
   const previousItems = [...list.querySelectorAll("li")];
   const items = hits.map((hit, index) => {
     const item = previousItems.find(({ dataset }) => dataset.id === hit.id) ?? createHitItem(hit.id);
-    item.querySelector("summary")?.replaceChildren(...renderSummary(hit, index, mode));
+    item
+      .querySelector("summary")
+      ?.replaceChildren(...renderSummary(hit, index, mode), ...renderCollapseValue(hit, collapseField));
     if (hitsByItem.get(item)?.commit_ts !== hit.commit_ts) {
       item.querySelector(".document")?.remove();
     }
@@ -106,6 +110,19 @@ function renderSummary(hit, index, mode) {
     createElement("span", "score", hit.score.toFixed(mode === "hybrid" ? 4 : 3)),
   );
   return [heading, ...listTextFields(hit).map(renderSnippet)];
+}
+
+/**
+ * Names the value for which `hit` is the best. A hit without one stands alone, and gets no badge.
+ * @param {Hit} hit
+ * @param {string | undefined} field
+ */
+function renderCollapseValue({ attributes }, field) {
+  if (field === undefined || !Object.hasOwn(attributes, field) || [attributes[field]].flat().length === 0) {
+    return [];
+  }
+  const value = createElement("bdi", "", JSON.stringify(attributes[field]).slice(0, ATTRIBUTE_PREVIEW_LENGTH));
+  return [createElement("span", "badge collapse-value", "Best of ", createElement("bdi", "", field), " ", value)];
 }
 
 /**

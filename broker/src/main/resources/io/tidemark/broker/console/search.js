@@ -20,7 +20,7 @@ const SEARCH_TIMEOUT_MS = 5000;
 const OLD_RESULT_LIFETIME_MS = 500;
 const FORM_ITEM = "tidemark.form";
 const NO_COLLECTION_HINT = "There is no collection to search.";
-const KEYWORD_OPTIONS = { "match-all": "All words", phrases: "Quoted phrases", prefix: "Prefix" };
+const KEYWORD_OPTIONS = { "match-all": "All words", phrases: "Quoted phrases", prefix: "Prefix", typos: "Typos" };
 
 const form = getElement("#search-form", HTMLFormElement);
 const results = getElement("#results", HTMLElement);
@@ -181,6 +181,9 @@ async function runSearch(signal, outdatedModes) {
   let snapshotTs = resolveSelectedTs() ?? collection.snapshot_ts;
   /** @type {string[]} */
   const unknownFields = [];
+  /** @type {Record<string, string>} */
+  let corrections = {};
+  const collapseField = readCollapseField();
   const searchMode = async (/** @type {Mode} */ mode) => {
     const startMs = performance.now();
     const outcome = await captureError(searchCollection(name, formatRequest(mode, collection, snapshotTs), signal));
@@ -188,11 +191,13 @@ async function runSearch(signal, outdatedModes) {
       if (!(outcome instanceof ApiError)) {
         snapshotTs = outcome.snapshot_ts;
         unknownFields.push(...(outcome.unknown_fields ?? []));
+        corrections = outcome.corrections ?? corrections;
       }
       // Lists of two snapshots are never shown together.
       outdatedModes.forEach((outdated) => showOutcome(outdated, "Searching…"));
       outdatedModes.clear();
-      showOutcome(mode, outcome, performance.now() - startMs);
+      showOutcome(mode, outcome, performance.now() - startMs, collapseField);
+      showCorrections(corrections);
       showUnknownFields(unknownFields);
       showAnsweredTs(snapshotTs);
     }
@@ -249,6 +254,23 @@ function listSearchFields() {
   return names.length === checkboxes.length ? undefined : names;
 }
 
+function readCollapseField() {
+  return getInput("collapse").value.trim() || undefined;
+}
+
+/** @param {Record<string, string>} corrections */
+function showCorrections(corrections) {
+  const notice = getElement("#corrections", HTMLElement);
+  const parts = Object.entries(corrections).flatMap(([word, replacement], index) => [
+    index === 0 ? "Searched for " : ", and for ",
+    createElement("strong", "", createElement("bdi", "", replacement)),
+    " in place of ",
+    createElement("bdi", "", word),
+  ]);
+  notice.hidden = parts.length === 0;
+  notice.replaceChildren(...parts, ".");
+}
+
 /** @param {string[]} fields */
 function showUnknownFields(fields) {
   const notice = getElement("#unknown-fields", HTMLElement);
@@ -268,6 +290,7 @@ function formatRequest(mode, collection, snapshotTs) {
     snapshot_ts: snapshotTs,
     query: getInput("query").value,
     search_fields: listSearchFields(),
+    collapse: readCollapseField(),
     exact: getInput("exact").checked,
     highlight: { snippet_count: 1, snippet_length: SNIPPET_LENGTH },
     timeout_ms: SEARCH_TIMEOUT_MS,
@@ -275,6 +298,7 @@ function formatRequest(mode, collection, snapshotTs) {
       match: getInput("match-all").checked ? "all" : "any",
       phrases: getInput("phrases").checked,
       prefix: getInput("prefix").checked,
+      typos: getInput("typos").checked,
     }),
   });
   const vector = collection.vector_dimensions ? readJsonInput("vector") : "null";
@@ -302,6 +326,7 @@ function showEverywhere(outcome) {
   if (outcome === NO_COLLECTION_HINT || (outcome instanceof ApiError && outcome.code === "collection_not_found")) {
     updateTimeline({ createdTs: undefined });
   }
+  showCorrections({});
   showUnknownFields([]);
   showAnsweredTs(undefined);
 }

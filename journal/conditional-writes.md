@@ -81,6 +81,20 @@ that builds were also using. The builds alternated, two runs each.
 | 1 | 12.4, 15.6 | 12.1, 15.3 | 13.1, 13.3 | 18.4, 18.4 |
 | 1,000 | 25.1, 31.4 | 26.1, 31.0 | 15.3, 21.7 | 34.6, 47.0 |
 
+## `if_commit_ts`, and patches of the vector
+
+A purge by search and delete removed a ticket that had just been reopened, and a vector that was computed later could not be attached:
+an upsert with the row's own version is skipped. Both are one more input of `ResolvedMutation`, the live row's `commit_ts` as clients see it, which
+flushes, merges, repairs and a reindex all keep. A salvage applies the same rule in `RecoveredRow`. These choices were made by reasoning.
+
+| Question | Choice | Alternative |
+|---|---|---|
+| A failed condition | Skips its operation | Voiding the request needs every consumer to know the other partitions' rows. |
+| The outcome | A get at the request's `commit_ts` | A list in the response makes an acknowledgment wait for a reader, and has no answer when that read fails after the commit. |
+| `"if_commit_ts": null` | Refused, unlike other optional fields | A client that has lost the timestamp would delete unconditionally. |
+| With `version` | Refused | Whether a failed condition records the version has no obvious answer, and a salvage could not always tell. |
+| `delete --filter` | Pages through one snapshot | Repeating the first page never ends under a stream of new matches, and the filter's type check can fail once the last match is gone. |
+
 ## Limits
 
 - An indexer that receives conditional writes needs the partition's segments on its disk, and downloads them before its first flush.

@@ -76,6 +76,17 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual(len(self.client.get_documents("tickets", ["a", "b"], snapshot_ts=first_ts)["documents"]), 2)
         self.assertEqual(self.client.get_changes("tickets", first_ts)["changes"][0]["patches"], [patch])
 
+    def test_conditions_apply_only_to_the_named_version(self):
+        self.client.create_collection("embedded", vector_dimensions=2)
+        first_ts = self.client.write("embedded", upserts=[{"id": name, "text": "note"} for name in "abc"])
+        commit_ts = self.client.write(
+            "embedded",
+            patches=[{"id": "a", "vector": [0, 1], "if_commit_ts": first_ts}],
+            deletes=[{"id": "b", "if_commit_ts": first_ts}, {"id": "c", "if_commit_ts": first_ts - 1}],
+        )
+        page = self.client.get_documents("embedded", ["a", "b", "c"], fields=["vector"], min_ts=commit_ts)
+        self.assertEqual({row["id"]: row.get("vector") for row in page["documents"]}, {"a": [0, 1], "c": None})
+
     def test_searches_only_the_named_text_fields(self):
         self.client.create_collection("fields", text_fields={"subject": 3, "notes": 1})
         upserts = [

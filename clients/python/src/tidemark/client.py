@@ -91,7 +91,7 @@ class Client:
         collection: str,
         *,
         upserts: Sequence[models.Document] = (),
-        deletes: Sequence[str | models.VersionedDelete] = (),
+        deletes: Sequence[str | models.VersionedDelete | models.ConditionalDelete] = (),
         patches: Sequence[models.Patch] = (),
         timeout_ms: int = 5000,
         commit_deadline_ts: int | None = None,

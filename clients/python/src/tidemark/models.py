@@ -45,10 +45,20 @@ class Document(TypedDict):
 
 
 class Patch(TypedDict):
-    """Sets the named attributes of an existing document. None removes one."""
+    """Sets the named attributes of an existing document, its vector, or both. None removes an attribute."""
 
     id: str
-    attributes: Mapping[str, AttributeValue | None]
+    attributes: NotRequired[Mapping[str, AttributeValue | None]]
+    vector: NotRequired[Sequence[float]]
+    if_commit_ts: NotRequired[int]
+    """The patch applies only if the live document still has this `commit_ts`."""
+
+
+class ConditionalDelete(TypedDict):
+    """A delete that applies only if the live document still has the `commit_ts` `if_commit_ts`."""
+
+    id: str
+    if_commit_ts: int
 
 
 class VersionedDelete(TypedDict):
@@ -227,7 +237,7 @@ class GetResponse(TypedDict):
 class Change(TypedDict):
     commit_ts: int
     upserts: list[Document]
-    deletes: list[str | VersionedDelete]
+    deletes: list[str | VersionedDelete | ConditionalDelete]
     patches: NotRequired[list[Patch]]
 
 

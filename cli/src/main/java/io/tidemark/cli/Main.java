@@ -37,6 +37,7 @@ public final class Main {
             BackupCommand.class,
             RecoverCommand.class,
             SearchCommand.class,
+            DeleteCommand.class,
             StatusCommand.class,
             WaitHealthyCommand.class,
             PurgeCommand.class,

@@ -2,7 +2,6 @@ package io.tidemark.cli;
 
 import io.tidemark.api.Limits;
 import io.tidemark.client.BrokerOptions;
-import io.tidemark.client.Filter;
 import io.tidemark.client.Hit;
 import io.tidemark.client.Json;
 import io.tidemark.client.SearchMode;
@@ -28,8 +27,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -114,7 +111,7 @@ public final class SearchCommand implements Callable<Integer> {
             SearchRequest request = features.applyTo(new SearchRequest(
                     queryFile == null ? String.join(" ", words) : readQuery(queryFile),
                     SearchMode.HYBRID,
-                    parseFilter(),
+                    filter == null ? null : FilterOption.parseFilter(spec.commandLine(), filter),
                     limit,
                     rankWindow,
                     isExact,
@@ -148,23 +145,6 @@ public final class SearchCommand implements Callable<Integer> {
         } catch (IOException exception) {
             throw new ParameterException(
                     spec.commandLine(), "Cannot read --query-file " + file + " as UTF-8 text: " + exception, exception);
-        }
-    }
-
-    private @Nullable Filter parseFilter() {
-        try {
-            return filter == null
-                    ? null
-                    : Filter.parseFilter(Json.MAPPER
-                            .reader()
-                            .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                            .readTree(filter));
-        } catch (JacksonException exception) {
-            throw new ParameterException(
-                    spec.commandLine(), "--filter is not a valid JSON filter: " + exception.getOriginalMessage());
-        } catch (IllegalArgumentException exception) {
-            throw new ParameterException(
-                    spec.commandLine(), "--filter is not a valid filter: " + exception.getMessage());
         }
     }
 

@@ -17,6 +17,7 @@ import io.tidemark.client.Analyzer;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.ConditionalDelete;
 import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
 import io.tidemark.client.Filter;
@@ -37,6 +38,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -206,6 +208,34 @@ class ReindexTest {
         await().atMost(TIMEOUT).until(() -> client.getPurge(purgeTs.join()).complete());
         assertThat(marker.findFiles(cluster.getDirectory())).isEmpty();
         assertThat(CollectionContent.scanCollection(client, "purged")).isEqualTo(expected.join());
+    }
+
+    @Test
+    void conditionsNameTheTimestampsThatClientsSawBeforeTheReindex() throws Exception {
+        client.createCollection("conditions", 1);
+        long loadedTs = client.write("conditions", createUpserts("loaded", "loadedStale", "copiedStale"));
+        CompletableFuture<Long> copiedTs = new CompletableFuture<>();
+        reindexWithAction(
+                "conditions",
+                _ -> copiedTs.complete(client.write("conditions", createUpserts("copied", "copiedStale", "patched"))));
+
+        long commitTs = client.write(
+                "conditions",
+                WriteRequest.ofConditionalDeletes(List.of(
+                                new ConditionalDelete("loaded", loadedTs),
+                                new ConditionalDelete("loadedStale", copiedTs.join()),
+                                new ConditionalDelete("copied", copiedTs.join()),
+                                new ConditionalDelete("copiedStale", loadedTs)))
+                        .withPatches(List.of(new Patch("patched", Map.of()).withIfCommitTs(copiedTs.join()))));
+
+        assertThat(Maps.transformValues(
+                        CollectionContent.scanCollection(client, "conditions").documents(), StoredDocument::commitTs))
+                .isEqualTo(Map.of("loadedStale", loadedTs, "copiedStale", copiedTs.join(), "patched", commitTs));
+    }
+
+    private static WriteRequest createUpserts(String... ids) {
+        return WriteRequest.ofUpserts(
+                Stream.of(ids).map(id -> new Document(id, "refund")).toList());
     }
 
     @Test

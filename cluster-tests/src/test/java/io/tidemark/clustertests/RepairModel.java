@@ -15,20 +15,32 @@ final class RepairModel {
 
     private final Map<String, Document> rowsById = new HashMap<>();
     private final Map<String, Long> versionsById = new HashMap<>();
+    private final Map<String, Long> commitTimestampsById = new HashMap<>();
 
-    void applyRequest(WriteRequest request) {
+    /** Returns 0 if the id has never had a document. */
+    long getLastCommitTs(String id) {
+        return commitTimestampsById.getOrDefault(id, 0L);
+    }
+
+    void applyRequest(long commitTs, WriteRequest request) {
         for (Document document : request.upserts()) {
             if (recordVersion(document.id(), document.version(), 1)) {
                 rowsById.put(document.id(), document);
+                commitTimestampsById.put(document.id(), commitTs);
             }
         }
         for (String id : request.deletes()) {
-            if (recordVersion(id, request.deleteVersions().get(id), 0)) {
+            if (isConditionMet(id, request.deleteConditions().get(id))
+                    && recordVersion(id, request.deleteVersions().get(id), 0)) {
                 rowsById.remove(id);
             }
         }
         for (Patch patch : request.patches()) {
             rowsById.computeIfPresent(patch.id(), (id, row) -> {
+                if (!isConditionMet(id, patch.ifCommitTs())) {
+                    return row;
+                }
+                commitTimestampsById.put(id, commitTs);
                 Map<String, Object> attributes = new HashMap<>(row.attributes());
                 attributes.putAll(patch.attributes());
                 return new Document(id, row.text(), attributes);
@@ -50,6 +62,10 @@ final class RepairModel {
 
     private Document getDocument(Document row) {
         return row.withVersion(versionsById.get(row.id()));
+    }
+
+    private boolean isConditionMet(String id, @Nullable Long ifCommitTs) {
+        return ifCommitTs == null || ifCommitTs == getLastCommitTs(id);
     }
 
     /** Returns false if the operation does not apply. */

@@ -9,6 +9,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
+import io.tidemark.client.ConditionalDelete;
 import io.tidemark.client.Document;
 import io.tidemark.client.Patch;
 import io.tidemark.client.ScanRequest;
@@ -231,12 +232,27 @@ class RepairModelTest {
                 default -> upserts.add(document);
             }
         }
-        writeRequest(new WriteRequest(upserts, deletes).withPatches(patches).plusVersionedDeletes(versionedDeletes));
+        // Further ids cycle through an upsert, a conditional patch and a conditional delete. Half of the conditions
+        // fail.
+        List<ConditionalDelete> conditionalDeletes = new ArrayList<>();
+        for (int index = 0; index < 6; index++) {
+            String id = "c" + index;
+            long ifCommitTs = model.getLastCommitTs(id) + (requestCount + index) % 2;
+            switch ((requestCount + index) % 3) {
+                case 0 -> upserts.add(new Document(id, "ticket of request " + requestCount));
+                case 1 -> patches.add(new Patch(id, Map.of("request", requestCount)).withIfCommitTs(ifCommitTs));
+                default -> conditionalDeletes.add(new ConditionalDelete(id, ifCommitTs));
+            }
+        }
+        writeRequest(new WriteRequest(upserts, deletes)
+                .withPatches(patches)
+                .plusVersionedDeletes(versionedDeletes)
+                .plusConditionalDeletes(conditionalDeletes));
     }
 
     private void writeRequest(WriteRequest request) {
         commitTs = client.write(COLLECTION, request.withTimeoutMs(30_000));
-        model.applyRequest(request);
+        model.applyRequest(commitTs, request);
         waitUntilAsserted(() -> assertThat(client.getStatusJson().get("partitions"))
                 .allMatch(partition -> partition.get("flushed_ts").asLong() >= commitTs));
     }

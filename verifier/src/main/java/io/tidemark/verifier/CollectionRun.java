@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -52,6 +53,9 @@ final class CollectionRun {
     private final SplittableRandom random;
     private final List<String> texts;
     private final History history;
+    /** The conditions of later writes; see {@link WriteGenerator#generateWrite}. */
+    private final Map<String, Long> knownTimestamps = new ConcurrentHashMap<>();
+
     private final CollectionSettings settings;
     private volatile boolean isStopped;
     private long stopNanos;
@@ -121,7 +125,7 @@ final class CollectionRun {
         Exchange<String, Boolean> drop;
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int index = 0; index < 20; index++) {
-                WriteRequest write = generator.generateWrite();
+                WriteRequest write = generator.generateWrite(knownTimestamps);
                 long delayMs = index;
                 racingWrites.add(executor.submit(() -> {
                     Thread.sleep(delayMs);
@@ -163,8 +167,8 @@ final class CollectionRun {
     }
 
     private void runWriteStep(Recorder broker, RandomValues values) throws InterruptedException {
-        Long commitTs =
-                recordWrite(broker, new WriteGenerator(values).generateWrite()).response();
+        Long commitTs = recordWrite(broker, new WriteGenerator(values).generateWrite(knownTimestamps))
+                .response();
         if (commitTs == null || !values.drawChance(0.02)) {
             return;
         }
@@ -316,6 +320,11 @@ final class CollectionRun {
     private Exchange<WriteRequest, Long> recordWrite(Recorder target, WriteRequest request) {
         Exchange<WriteRequest, Long> exchange = sendWrite(target, request);
         history.writes().add(exchange);
+        Long commitTs = exchange.response();
+        if (commitTs != null) {
+            request.upserts().forEach(upsert -> knownTimestamps.put(upsert.id(), commitTs));
+            request.patches().forEach(patch -> knownTimestamps.put(patch.id(), commitTs));
+        }
         return exchange;
     }
 

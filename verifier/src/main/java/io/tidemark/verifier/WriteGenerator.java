@@ -1,5 +1,6 @@
 package io.tidemark.verifier;
 
+import io.tidemark.client.ConditionalDelete;
 import io.tidemark.client.Document;
 import io.tidemark.client.Patch;
 import io.tidemark.client.VersionedDelete;
@@ -116,8 +117,12 @@ record WriteGenerator(RandomValues values) {
                 .toList();
     }
 
-    /** Returns a create or edit, a delete, a merge of two tickets or a batch, some of them with patches. */
-    WriteRequest generateWrite() {
+    /**
+     * Returns a create or edit, a delete, a merge of two tickets or a batch, some of them with patches and conditions.
+     *
+     * @param knownTimestamps by id, the {@code commit_ts} of a recent upsert or patch, which may not have applied
+     */
+    WriteRequest generateWrite(Map<String, Long> knownTimestamps) {
         int kind = values.drawInteger(0, 20);
         int upsertCount = kind < 2 ? 0 : kind < 19 ? 1 : 12;
         int deleteEnd = upsertCount + (kind < 7 ? 1 : kind < 19 ? 0 : 2);
@@ -131,9 +136,22 @@ record WriteGenerator(RandomValues values) {
                                 .map(id -> new VersionedDelete(id, generateVersion()))
                                 .toList())
                 : createMarkedWrite(upserts, deletes);
-        return write.withPatches(ids.subList(deleteEnd, ids.size()).stream()
+        List<Patch> patches = new ArrayList<>(ids.subList(deleteEnd, ids.size()).stream()
                 .map(this::generatePatch)
                 .toList());
+        for (String id : generateIds(values.drawChance(0.3) ? 2 : 0)) {
+            if (ids.contains(id)) {
+                continue;
+            }
+            long ifCommitTs =
+                    knownTimestamps.getOrDefault(id, 1L) + (values.drawChance(0.1) ? values.drawInteger(-1, 2) : 0);
+            if (values.drawChance(0.3)) {
+                write = write.plusConditionalDeletes(List.of(new ConditionalDelete(id, ifCommitTs)));
+            } else {
+                patches.add(generatePatch(id).withIfCommitTs(ifCommitTs));
+            }
+        }
+        return write.withPatches(patches);
     }
 
     private Patch generatePatch(String id) {
@@ -141,7 +159,7 @@ record WriteGenerator(RandomValues values) {
         for (String name : values.pickSubset(ATTRIBUTE_NAMES.reversed())) {
             attributes.put(name, values.drawChance(0.25) ? null : generateAttribute(name));
         }
-        return new Patch(id, attributes);
+        return new Patch(id, attributes, values.drawChance(0.4) ? values.pickVector() : null, null);
     }
 
     /** Versions rise slowly, as in a feed that arrives out of order, so that stale and equal ones are common. */

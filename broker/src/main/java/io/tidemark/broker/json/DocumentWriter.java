@@ -63,6 +63,9 @@ public final class DocumentWriter {
         if (operation.hasVersion()) {
             json.writeNumberProperty("version", operation.getVersion());
         }
+        if (operation.hasIfCommitTs()) {
+            json.writeNumberProperty("if_commit_ts", operation.getIfCommitTs());
+        }
     }
 
     private static void writeText(JsonGenerator json, ByteString storedText) {

@@ -179,7 +179,7 @@ public final class Responses {
                 operationWriter);
         json.writeArrayPropertyStart("deletes");
         for (Operation delete : filterList(operations, Operation::getIsDelete)) {
-            if (delete.hasVersion()) {
+            if (delete.hasVersion() || delete.hasIfCommitTs()) {
                 json.writeStartObject();
                 operationWriter.accept(delete);
                 json.writeEndObject();

@@ -12,10 +12,13 @@ public record WriteRequest(List<Operation.Builder> operations, int timeoutMs, Op
     /** Checks the texts and vectors against the collection's settings, and copies those settings into the operations. */
     void bindCollection(Collection collection) {
         int upsertIndex = 0;
+        int patchIndex = 0;
         for (Operation.Builder operation : operations) {
             if (!operation.getVector().isEmpty()) {
-                ClientVectors.checkLength("upserts[" + upsertIndex + "].vector", operation.getVector(), collection);
+                String path = operation.getIsPatch() ? "patches[" + patchIndex : "upserts[" + upsertIndex;
+                ClientVectors.checkLength(path + "].vector", operation.getVector(), collection);
             }
+            patchIndex += operation.getIsPatch() ? 1 : 0;
             if (!operation.getIsDelete() && !operation.getIsPatch()) {
                 operation.setText(CollectionTextFields.bindText(upsertIndex++, operation.getText(), collection));
             }

@@ -85,6 +85,10 @@ class RequestParserTest {
             {"id": "a", "text": "", "version": -1}                | 'upserts[0].version' must be an integer from 0
             {"id": "a", "text": "", "vector": ["1"]}              | 'upserts[0].vector[0]' must be a number
             ], "patches": [{"id": "a"}                            | 'patches[0]' lacks 'attributes'
+            ], "patches": [{"id": "a", "vector": null}            | 'patches[0]' lacks 'attributes' or 'vector'
+            ], "deletes": [{"id": "a", "if_commit_ts": null}      | 'deletes[0].if_commit_ts'
+            ], "deletes": [{"id": "a", "if_commit_ts": -1}        | 'deletes[0].if_commit_ts'
+            ], "deletes": [{"id": "a", "if_commit_ts": 1, "version": 1} | 'deletes[0]' has both 'version' and 'if_commit_ts'
             ], "patches": [{"id": "a", "text": ""}                | Unknown field 'patches[0].text'
             ], "patches": [{"id": "deleted", "attributes": {}}    | 'deletes[0]' repeats the id
             """)

@@ -57,7 +57,13 @@ final class PartitionRows {
 
     /** Returns the state of an id that {@link #readRows} does not pass on. */
     RecoveredRow createAbsentRow(String id) {
-        return new RecoveredRow(id, null, State.CURRENT, RowSource.NO_VERSION, segmentsWithoutRows.isEmpty());
+        return new RecoveredRow(
+                id,
+                null,
+                RecoveredRow.NO_COMMIT_TS,
+                State.CURRENT,
+                RowSource.NO_VERSION,
+                segmentsWithoutRows.isEmpty());
     }
 
     /** Passes on each id of the intact segments once. */
@@ -86,16 +92,19 @@ final class PartitionRows {
         for (Segment segment : newestFirst) {
             int row = segment.mayHaveVisibleRows(snapshotTs) ? segment.findVisibleRow(key, snapshotTs) : -1;
             if (row >= 0 && segmentsWithoutText.contains(segment)) {
-                return new RecoveredRow(id, null, State.TEXT_LOST, version, isVersionCurrent);
+                long commitTs = segment.getRows().getCommitTs(row) > lostThroughTs
+                        ? segment.getClientCommitTs(row)
+                        : RecoveredRow.NO_COMMIT_TS;
+                return new RecoveredRow(id, null, commitTs, State.TEXT_LOST, version, isVersionCurrent);
             }
             if (row >= 0) {
                 StoredText stored = segment.getIndex(StoredTextComponent.INSTANCE);
                 Document document = StoredFormats.convertDocument(
                         id, stored.getText(row), segment.getAttributes(row), stored.getVector(row));
                 State state = segment.getRows().getCommitTs(row) > lostThroughTs ? State.CURRENT : State.UNCERTAIN;
-                return new RecoveredRow(id, document, state, version, isVersionCurrent);
+                return new RecoveredRow(id, document, segment.getClientCommitTs(row), state, version, isVersionCurrent);
             }
         }
-        return new RecoveredRow(id, null, State.CURRENT, version, isVersionCurrent);
+        return new RecoveredRow(id, null, RecoveredRow.NO_COMMIT_TS, State.CURRENT, version, isVersionCurrent);
     }
 }

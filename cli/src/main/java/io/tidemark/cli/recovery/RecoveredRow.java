@@ -11,10 +11,15 @@ import org.jspecify.annotations.Nullable;
  * What the intact data says about one id.
  *
  * @param document null if the id is deleted, or its text is lost; its own version is ignored
+ * @param commitTs that of the live document as clients see it, or {@link #NO_COMMIT_TS}
  * @param version the highest client version in the intact data, or {@link RowSource#NO_VERSION}
  * @param isVersionCurrent false if a lost rows file may have had a higher version
  */
-record RecoveredRow(String id, @Nullable Document document, State state, long version, boolean isVersionCurrent) {
+record RecoveredRow(
+        String id, @Nullable Document document, long commitTs, State state, long version, boolean isVersionCurrent) {
+    /** The id is deleted, or neither its text nor its last operation is known. No condition equals it. */
+    static final long NO_COMMIT_TS = -1;
+
     enum State {
         /** The last operation that applied to the id is known. */
         CURRENT,
@@ -30,9 +35,10 @@ record RecoveredRow(String id, @Nullable Document document, State state, long ve
     }
 
     /** Returns the row after an upsert, or after a delete if {@code written} is null. */
-    RecoveredRow applyWrite(@Nullable Document written, @Nullable Long writtenVersion) {
+    RecoveredRow applyWrite(long writeTs, @Nullable Document written, @Nullable Long writtenVersion) {
+        long liveTs = written == null ? NO_COMMIT_TS : writeTs;
         if (writtenVersion == null) {
-            return new RecoveredRow(id, written, State.CURRENT, version, isVersionCurrent);
+            return new RecoveredRow(id, written, liveTs, State.CURRENT, version, isVersionCurrent);
         }
         boolean isVoid = written == null ? writtenVersion < version : writtenVersion <= version;
         return isVoid
@@ -40,17 +46,35 @@ record RecoveredRow(String id, @Nullable Document document, State state, long ve
                 : new RecoveredRow(
                         id,
                         written,
+                        liveTs,
                         isVersionCurrent ? State.CURRENT : State.UNCERTAIN,
                         writtenVersion,
                         isVersionCurrent);
     }
 
-    RecoveredRow applyPatch(Patch patch) {
-        if (document == null) {
+    /** An uncertain row stays so: a lost operation may have replaced the document that the condition names. */
+    RecoveredRow applyConditionalDelete(long ifCommitTs) {
+        return ifCommitTs != commitTs
+                ? this
+                : new RecoveredRow(
+                        id,
+                        null,
+                        NO_COMMIT_TS,
+                        state == State.UNCERTAIN ? state : State.CURRENT,
+                        version,
+                        isVersionCurrent);
+    }
+
+    RecoveredRow applyPatch(long writeTs, Patch patch) {
+        if (commitTs == NO_COMMIT_TS || (patch.ifCommitTs() != null && patch.ifCommitTs() != commitTs)) {
             return this;
+        }
+        if (document == null) {
+            return new RecoveredRow(id, null, writeTs, state, version, isVersionCurrent);
         }
         Map<String, Object> attributes = new LinkedHashMap<>(document.attributes());
         patch.attributes().forEach((name, value) -> attributes.compute(name, (_, _) -> value));
-        return new RecoveredRow(id, document.withAttributes(attributes), state, version, isVersionCurrent);
+        Document patched = patch.vector() == null ? document : document.withVector(patch.vector());
+        return new RecoveredRow(id, patched.withAttributes(attributes), writeTs, state, version, isVersionCurrent);
     }
 }

@@ -32,13 +32,19 @@ final class UnflushedChanges {
         WriteRequest request = committed.request();
         long commitTs = committed.commitTs();
         request.upserts()
-                .forEach(upsert -> addChange(upsert.id(), commitTs, row -> row.applyWrite(upsert, upsert.version())));
-        request.deletes()
-                .forEach(id -> addChange(
-                        id,
-                        commitTs,
-                        row -> row.applyWrite(null, request.deleteVersions().get(id))));
-        request.patches().forEach(patch -> addChange(patch.id(), commitTs, row -> row.applyPatch(patch)));
+                .forEach(upsert ->
+                        addChange(upsert.id(), commitTs, row -> row.applyWrite(commitTs, upsert, upsert.version())));
+        for (String id : request.deletes()) {
+            Long version = request.deleteVersions().get(id);
+            Long ifCommitTs = request.deleteConditions().get(id);
+            addChange(
+                    id,
+                    commitTs,
+                    row -> ifCommitTs == null
+                            ? row.applyWrite(commitTs, null, version)
+                            : row.applyConditionalDelete(ifCommitTs));
+        }
+        request.patches().forEach(patch -> addChange(patch.id(), commitTs, row -> row.applyPatch(commitTs, patch)));
     }
 
     private void addChange(String id, long commitTs, UnaryOperator<RecoveredRow> effect) {

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON form of a write request and of a change, in which a delete is an id or an object with a version. */
+/** The JSON form of a write request and of a change, in which a delete is an id or an object. */
 record WriteJson(
         @Nullable Long commitTs,
         @Nullable List<Document> upserts,
@@ -19,11 +19,15 @@ record WriteJson(
 
         @Nullable Integer timeoutMs,
         @Nullable Long commitDeadlineTs) {
+    record Delete(
+            String id, @Nullable Long version, @Nullable Long ifCommitTs) {}
+
     static WriteJson fromRequest(@Nullable Long commitTs, WriteRequest request) {
         List<Object> deletes = new ArrayList<>();
         for (String id : request.deletes()) {
             Long version = request.deleteVersions().get(id);
-            deletes.add(version == null ? id : new VersionedDelete(id, version));
+            Long ifCommitTs = request.deleteConditions().get(id);
+            deletes.add(version == null && ifCommitTs == null ? id : new Delete(id, version, ifCommitTs));
         }
         return new WriteJson(
                 commitTs,
@@ -37,19 +41,26 @@ record WriteJson(
     WriteRequest toRequest() {
         List<String> ids = new ArrayList<>();
         Map<String, Long> versions = new HashMap<>();
+        Map<String, Long> conditions = new HashMap<>();
         for (Object delete : Objects.requireNonNullElse(deletes, List.of())) {
             if (delete instanceof String id) {
                 ids.add(id);
             } else {
-                VersionedDelete versioned = Json.MAPPER.convertValue(delete, VersionedDelete.class);
-                ids.add(versioned.id());
-                versions.put(versioned.id(), versioned.version());
+                Delete fields = Json.MAPPER.convertValue(delete, Delete.class);
+                ids.add(fields.id());
+                if (fields.version() != null) {
+                    versions.put(fields.id(), fields.version());
+                }
+                if (fields.ifCommitTs() != null) {
+                    conditions.put(fields.id(), fields.ifCommitTs());
+                }
             }
         }
         return new WriteRequest(
                 Objects.requireNonNullElse(upserts, List.of()),
                 ids,
                 versions,
+                conditions,
                 Objects.requireNonNullElse(patches, List.of()),
                 timeoutMs,
                 commitDeadlineTs);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Upserts, deletes and patches that commit atomically. An id may appear once.
  *
  * @param deleteVersions the versions of those {@code deletes} that have one
+ * @param deleteConditions the {@code if_commit_ts} of those {@code deletes} that have one
  * @param commitDeadlineTs the request commits at or before this timestamp, or never, even if no response arrives;
  *     if null, the client sets it to about {@code timeoutMs} after the attempt
  */
@@ -20,6 +21,7 @@ public record WriteRequest(
         List<Document> upserts,
         List<String> deletes,
         Map<String, Long> deleteVersions,
+        Map<String, Long> deleteConditions,
         List<Patch> patches,
         @Nullable Integer timeoutMs,
         @Nullable Long commitDeadlineTs) {
@@ -28,7 +30,18 @@ public record WriteRequest(
         deletes = List.copyOf(deletes);
         // Map.copyOf takes quadratic time for ids with equal hashes.
         deleteVersions = Collections.unmodifiableMap(new HashMap<>(deleteVersions));
+        deleteConditions = Collections.unmodifiableMap(new HashMap<>(deleteConditions));
         patches = List.copyOf(patches);
+    }
+
+    public WriteRequest(
+            List<Document> upserts,
+            List<String> deletes,
+            Map<String, Long> deleteVersions,
+            List<Patch> patches,
+            @Nullable Integer timeoutMs,
+            @Nullable Long commitDeadlineTs) {
+        this(upserts, deletes, deleteVersions, Map.of(), patches, timeoutMs, commitDeadlineTs);
     }
 
     public WriteRequest(
@@ -64,8 +77,13 @@ public record WriteRequest(
         return ofUpserts(List.of()).plusVersionedDeletes(deletes);
     }
 
+    public static WriteRequest ofConditionalDeletes(List<ConditionalDelete> deletes) {
+        return ofUpserts(List.of()).plusConditionalDeletes(deletes);
+    }
+
     public WriteRequest withPatches(List<Patch> patches) {
-        return new WriteRequest(upserts, deletes, deleteVersions, patches, timeoutMs, commitDeadlineTs);
+        return new WriteRequest(
+                upserts, deletes, deleteVersions, deleteConditions, patches, timeoutMs, commitDeadlineTs);
     }
 
     /** Returns this request with {@code added} after its deletes. */
@@ -76,15 +94,28 @@ public record WriteRequest(
             ids.add(delete.id());
             versions.put(delete.id(), delete.version());
         }
-        return new WriteRequest(upserts, ids, versions, patches, timeoutMs, commitDeadlineTs);
+        return new WriteRequest(upserts, ids, versions, deleteConditions, patches, timeoutMs, commitDeadlineTs);
+    }
+
+    /** Returns this request with {@code added} after its deletes. */
+    public WriteRequest plusConditionalDeletes(List<ConditionalDelete> added) {
+        List<String> ids = new ArrayList<>(deletes);
+        Map<String, Long> conditions = new HashMap<>(deleteConditions);
+        for (ConditionalDelete delete : added) {
+            ids.add(delete.id());
+            conditions.put(delete.id(), delete.ifCommitTs());
+        }
+        return new WriteRequest(upserts, ids, deleteVersions, conditions, patches, timeoutMs, commitDeadlineTs);
     }
 
     public WriteRequest withTimeoutMs(int timeoutMs) {
-        return new WriteRequest(upserts, deletes, deleteVersions, patches, timeoutMs, commitDeadlineTs);
+        return new WriteRequest(
+                upserts, deletes, deleteVersions, deleteConditions, patches, timeoutMs, commitDeadlineTs);
     }
 
     public WriteRequest withCommitDeadlineTs(long commitDeadlineTs) {
-        return new WriteRequest(upserts, deletes, deleteVersions, patches, timeoutMs, commitDeadlineTs);
+        return new WriteRequest(
+                upserts, deletes, deleteVersions, deleteConditions, patches, timeoutMs, commitDeadlineTs);
     }
 
     @JsonValue

@@ -25,10 +25,13 @@ public final class LogShardPlanner {
 
     /**
      * Returns the shards that {@code existingShards} lacks to reach {@code shardCount}, as far as there are nodes
-     * with memory for them. Members are in distinct zones where possible, and then on the nodes with the fewest shards.
+     * with memory for them. They have {@code initialMemberCount} members only if no existing shard is replicated. Members are in distinct zones where possible, and then on the nodes with the fewest shards.
      */
     public static List<LogShard> planShards(
-            List<NodeInfo> nodes, List<LogShard> existingShards, int shardCount, int memberCount) {
+            List<NodeInfo> nodes, List<LogShard> existingShards, int shardCount, int initialMemberCount) {
+        int memberCount = existingShards.stream().anyMatch(shard -> shard.getMembersCount() > 1)
+                ? REPLICATED_MEMBER_COUNT
+                : initialMemberCount;
         Multiset<String> memberAddresses = HashMultiset.create();
         existingShards.forEach(shard -> memberAddresses.addAll(shard.getMembersList()));
         List<LogShard> shards = new ArrayList<>();

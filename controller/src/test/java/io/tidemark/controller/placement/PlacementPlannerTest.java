@@ -312,6 +312,10 @@ class PlacementPlannerTest {
         List<NodeInfo> nodes = List.copyOf(liveNodes.values());
         assertThat(LogShardPlanner.planShards(nodes.subList(0, 2), List.of(), 2, 3))
                 .isEmpty();
+        assertThat(LogShardPlanner.planShards(nodes, LogShardPlanner.planShards(nodes, List.of(), 1, 3), 2, 1))
+                .as("a shard that joins replicated ones")
+                .singleElement()
+                .matches(shard -> shard.getMembersCount() == 3);
         assertThat(LogShardPlanner.planShards(nodes, List.of(), 2, 3))
                 .extracting(shard -> Set.copyOf(shard.getMembersList()))
                 .containsExactly(Set.of("0-0", "1-2", "2-4"), Set.of("0-1", "1-3", "2-5"));

@@ -58,7 +58,7 @@ public final class HeadSource extends RowSource {
                 resolved.mutation().commitTs(),
                 resolved.getClientVersion(),
                 resolved.expandOperation(),
-                resolved.patchedRow());
+                resolved.findCopiedRow());
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate")

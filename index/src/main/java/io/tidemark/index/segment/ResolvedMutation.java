@@ -23,11 +23,14 @@ public record ResolvedMutation(
     private static final int ENDED_ROW_SAMPLE_INTERVAL = 32;
 
     public record SourceRow(RowSource source, int row) {
-        /** Adds the row's text and vector, if the lane loads stored text. */
+        /** Adds the row's text, and its vector unless {@code upsert} has one, if the lane loads stored text. */
         Operation completeUpsert(Operation.Builder upsert) {
             StoredText stored = source.findStoredText();
             if (stored != null) {
-                upsert.setText(stored.getText(row)).setVector(stored.getVector(row));
+                upsert.setText(stored.getText(row));
+                if (upsert.getVector().isEmpty()) {
+                    upsert.setVector(stored.getVector(row));
+                }
             }
             return upsert.build();
         }
@@ -39,7 +42,7 @@ public record ResolvedMutation(
 
     /** Returns true if the effect of {@code operation} depends on earlier operations. */
     public static boolean isConditional(Operation operation) {
-        return operation.getIsPatch() || operation.hasVersion();
+        return operation.getIsPatch() || operation.hasVersion() || operation.hasIfCommitTs();
     }
 
     /**
@@ -55,13 +58,19 @@ public record ResolvedMutation(
     public static @Nullable ResolvedMutation resolveMutation(
             Mutation mutation, DocumentKey key, List<? extends RowSource> newestFirst) {
         Operation operation = mutation.operation();
-        if (operation.getIsPatch()) {
+        if (operation.getIsPatch() || operation.hasIfCommitTs()) {
             SourceRow liveRow = findLiveRow(key, newestFirst);
-            return liveRow == null
-                            || AttributePatches.exceedsLimits(
-                                    liveRow.source().getAttributes(liveRow.row()), operation.getAttributes())
-                    ? null
-                    : new ResolvedMutation(key, mutation, liveRow);
+            if (liveRow == null
+                    || (operation.hasIfCommitTs()
+                            && operation.getIfCommitTs() != liveRow.source().getClientCommitTs(liveRow.row()))) {
+                return null;
+            }
+            if (operation.getIsPatch()) {
+                ByteString attributes = liveRow.source().getAttributes(liveRow.row());
+                return AttributePatches.exceedsLimits(attributes, operation.getAttributes())
+                        ? null
+                        : new ResolvedMutation(key, mutation, liveRow);
+            }
         }
         if (operation.hasVersion()) {
             long recordedVersion = RowSource.findVersion(newestFirst, key, Long.MAX_VALUE);
@@ -132,13 +141,19 @@ public record ResolvedMutation(
                 + (stored == null ? vectorBytes : stored.getSizeBytes(liveRow.row()));
     }
 
+    /** Returns the patched row if components may copy its index entries, which a new vector rules out. */
+    @Nullable
+    SourceRow findCopiedRow() {
+        return mutation.operation().getVector().isEmpty() ? patchedRow : null;
+    }
+
     long getClientVersion() {
         return patchedRow == null && mutation.operation().hasVersion()
                 ? mutation.operation().getVersion()
                 : RowSource.NO_VERSION;
     }
 
-    /** Returns the operation, or the upsert that a patch amounts to. That has no text or vector without stored text. */
+    /** Returns the operation, or the upsert that a patch amounts to. Without stored text, that has only what the patch sets and the attributes. */
     Operation expandOperation() {
         Operation operation = mutation.operation();
         if (patchedRow == null) {

@@ -72,6 +72,12 @@ final class PartitionModel {
     private static boolean applyMutation(Map<ByteString, StoredDocument> documents, Mutation mutation) {
         Operation operation = mutation.operation();
         StoredDocument previous = documents.get(operation.getId());
+        if (operation.hasIfCommitTs()
+                && (previous == null
+                        || previous.getIsDeleted()
+                        || previous.getCommitTs() != operation.getIfCommitTs())) {
+            return false;
+        }
         if (operation.getIsPatch()) {
             if (previous == null || previous.getIsDeleted()) {
                 return false;
@@ -80,6 +86,7 @@ final class PartitionModel {
                     operation.getId(),
                     previous.toBuilder()
                             .setCommitTs(mutation.commitTs())
+                            .setVector(operation.getVector().isEmpty() ? previous.getVector() : operation.getVector())
                             .setAttributes(patchAttributes(previous.getAttributes(), operation.getAttributes()))
                             .build());
             return true;

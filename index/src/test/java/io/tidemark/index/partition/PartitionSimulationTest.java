@@ -106,6 +106,11 @@ class PartitionSimulationTest {
                                 ? RandomData.createDelete(latestTs, collectionId, id)
                                 : RandomData.createUpsert(random, latestTs, collectionId, id));
             }
+            String otherId = isConditional ? createId(random.nextInt(idCount)) : "";
+            if (isConditional && !ids.contains(otherId)) {
+                fixture.log.add(
+                        RandomData.createIfCommitTsMutation(random, fixture.log, latestTs, collectionId, otherId));
+            }
         }
     }
 

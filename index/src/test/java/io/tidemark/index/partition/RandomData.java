@@ -81,6 +81,25 @@ final class RandomData {
         return new Mutation(commitTs, collectionId, operation.build());
     }
 
+    /** Returns a delete or a patch with the timestamp of one of the id's last operations, which may have had no effect. */
+    static Mutation createIfCommitTsMutation(
+            Random random, List<Mutation> log, long commitTs, long collectionId, String id) {
+        Operation.Builder operation = Operation.newBuilder().setId(ByteString.copyFromUtf8(id));
+        operation.setIfCommitTs(log.reversed().stream()
+                .filter(earlier -> earlier.collectionId() == collectionId
+                        && earlier.operation().getId().equals(operation.getId()))
+                .skip(random.nextInt(3) / 2)
+                .mapToLong(Mutation::commitTs)
+                .findFirst()
+                .orElse(0));
+        switch (random.nextInt(3)) {
+            case 0 -> operation.setIsDelete(true);
+            case 1 -> operation.setIsPatch(true);
+            default -> operation.setIsPatch(true).setVector(ByteString.copyFrom(Longs.toByteArray(random.nextLong())));
+        }
+        return new Mutation(commitTs, collectionId, operation.build());
+    }
+
     static Filter createFilter(Random random, int depth) {
         Filter.Builder filter = Filter.newBuilder();
         String field = random.nextInt(20) == 0 ? "missing" : FIELDS.get(random.nextInt(FIELDS.size()));

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Applies write requests in commit order, under the rules for versions and patches. One thread uses an instance. */
+/** Applies write requests in commit order, under the rules for versions, patches and conditions. One thread uses an instance. */
 public final class WriteResolver {
     private final Map<String, StoredDocument> documents = new HashMap<>();
     private final Map<String, Long> recordedVersions = new HashMap<>();
@@ -30,11 +30,13 @@ public final class WriteResolver {
         }
         for (Patch patch : request.patches()) {
             StoredDocument target = documents.get(patch.id());
-            if (target != null) {
+            if (target != null && isConditionMet(patch.id(), patch.ifCommitTs())) {
                 Map<String, Object> attributes = new LinkedHashMap<>(target.attributes());
                 patch.attributes().forEach((name, value) -> attributes.compute(name, (_, _) -> value));
                 if (AttributeLimits.isWithinLimits(attributes)) {
-                    upserts.add(target.toDocument().withAttributes(attributes));
+                    upserts.add(target.toDocument()
+                            .withAttributes(attributes)
+                            .withVector(patch.vector() == null ? target.vector() : patch.vector()));
                 } else {
                     oversizedPatchTimestamps.add(commitTs);
                 }
@@ -42,7 +44,8 @@ public final class WriteResolver {
         }
         List<String> deletes = new ArrayList<>();
         for (String id : request.deletes()) {
-            if (recordVersion(id, request.deleteVersions().get(id), true)) {
+            if (isConditionMet(id, request.deleteConditions().get(id))
+                    && recordVersion(id, request.deleteVersions().get(id), true)) {
                 deletes.add(id);
                 documents.remove(id);
             }
@@ -78,6 +81,11 @@ public final class WriteResolver {
                 .filter(entry -> !documents.containsKey(entry.getKey()))
                 .map(entry -> new VersionedDelete(entry.getKey(), entry.getValue()))
                 .toList();
+    }
+
+    private boolean isConditionMet(String id, @Nullable Long ifCommitTs) {
+        StoredDocument document = documents.get(id);
+        return ifCommitTs == null || (document != null && document.commitTs() == ifCommitTs);
     }
 
     /** Returns whether an operation with {@code version} applies. */

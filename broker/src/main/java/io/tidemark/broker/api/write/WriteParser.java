@@ -149,16 +149,20 @@ public final class WriteParser {
             return operation.setId(readDistinctId());
         }
         if (input.getToken() != JsonToken.START_OBJECT) {
-            throw input.refuseType("a string, or an object with id and version");
+            throw input.refuseType("a string, or an object with id and version or if_commit_ts");
         }
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
             switch (name) {
                 case "id" -> operation.setId(readDistinctId());
                 case "version" -> readVersion(operation);
-                default -> throw input.refuseField("id or version");
+                case "if_commit_ts" -> readCondition(operation);
+                default -> throw input.refuseField("id, version or if_commit_ts");
             }
         }
         requireId(operation);
+        if (operation.hasVersion() && operation.hasIfCommitTs()) {
+            throw input.refuseValue("has both 'version' and 'if_commit_ts'; pass only one");
+        }
         return operation;
     }
 
@@ -169,14 +173,19 @@ public final class WriteParser {
             switch (name) {
                 case "id" -> operation.setId(readDistinctId());
                 case "attributes" -> operation.setIsPatch(true).setAttributes(readAttributes(true));
-                default -> throw input.refuseField("id or attributes; use an upsert to change anything else");
+                case "vector" -> operation.setVector(readVector());
+                case "if_commit_ts" -> readCondition(operation);
+                default ->
+                    throw input.refuseField(
+                            "id, attributes, vector or if_commit_ts; use an upsert to change anything else");
             }
         }
         requireId(operation);
-        if (!operation.getIsPatch()) {
-            throw input.refuseValue("lacks 'attributes'; name those to set, with null for those to remove");
+        if (!operation.getIsPatch() && operation.getVector().isEmpty()) {
+            throw input.refuseValue(
+                    "lacks 'attributes' or 'vector'; name the attributes to set, with null for those to remove");
         }
-        return operation;
+        return operation.setIsPatch(true);
     }
 
     private void requireId(Operation.Builder operation) {
@@ -187,6 +196,11 @@ public final class WriteParser {
 
     private void readVersion(Operation.Builder operation) {
         input.readOptionalLong(0, Long.MAX_VALUE).ifPresent(operation::setVersion);
+    }
+
+    /** A null is refused: a client that has lost the timestamp must not get an unconditional operation. */
+    private void readCondition(Operation.Builder operation) {
+        operation.setIfCommitTs(input.readInteger(0, JsonInput.MAX_TIMESTAMP));
     }
 
     private ByteString readVector() {

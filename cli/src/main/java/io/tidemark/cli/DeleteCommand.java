@@ -1,0 +1,129 @@
+package io.tidemark.cli;
+
+import io.tidemark.api.Limits;
+import io.tidemark.client.BrokerOptions;
+import io.tidemark.client.ConditionalDelete;
+import io.tidemark.client.GetRequest;
+import io.tidemark.client.Hit;
+import io.tidemark.client.MatchMode;
+import io.tidemark.client.SearchMode;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SearchResponse;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.WriteRequest;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code tidemark delete}. Each delete has the {@code commit_ts} of the version that matched as its condition. */
+@Command(
+        name = "delete",
+        description = "Deletes the documents that match a filter, except those that change meanwhile.",
+        sortOptions = false)
+public final class DeleteCommand implements Callable<Integer> {
+    private static final int PAGE_SIZE = 1000;
+
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
+
+    @Option(
+            names = "--collection",
+            paramLabel = "NAME",
+            required = true,
+            description = "The collection to delete from.")
+    private String collection = "";
+
+    @Option(
+            names = "--filter",
+            paramLabel = "JSON",
+            required = true,
+            description = "Such as '{\"field\": \"status\", \"eq\": \"closed\"}'.")
+    private String filter = "";
+
+    @Option(names = "--dry-run", description = "Prints the number of matches, and deletes nothing.")
+    private boolean isDryRun;
+
+    @Mixin
+    private BrokerOptions brokers = new BrokerOptions();
+
+    private long deletedCount;
+    private long keptCount;
+    /** The search must see every write through this timestamp. */
+    private long latestTs;
+
+    @Override
+    public Integer call() {
+        SearchRequest search = SearchRequest.of("")
+                .withMode(SearchMode.KEYWORD)
+                .withMatch(MatchMode.FILTER)
+                .withFilter(FilterOption.parseFilter(spec.commandLine(), filter))
+                .withFields(List.of())
+                .withTimeoutMs(Limits.MAX_TIMEOUT_MS);
+        PrintWriter output = spec.commandLine().getOut();
+        try (TidemarkClient client = brokers.createInteractiveClient()) {
+            // Without min_ts, a search may lack the writes of the last 2 s.
+            latestTs = client.getCollection(collection).snapshotTs();
+            if (isDryRun) {
+                SearchResponse response = client.search(
+                        collection, search.withMinTs(latestTs).withLimit(1).withCount(true));
+                output.println(response.matchCount() + " documents match at snapshot_ts " + response.snapshotTs());
+                return 0;
+            }
+            deleteMatches(client, search.withLimit(PAGE_SIZE));
+        }
+        output.println("Deleted " + deletedCount + " documents from " + collection + " through timestamp " + latestTs);
+        if (keptCount > 0) {
+            output.println("Kept " + keptCount
+                    + " that changed meanwhile; run the command again to delete those that still match");
+        }
+        return 0;
+    }
+
+    /** A search that outlasts the snapshot retention starts again, without the documents that it has deleted. */
+    private void deleteMatches(TidemarkClient client, SearchRequest search) {
+        while (true) {
+            long previousDeletedCount = deletedCount;
+            try {
+                for (SearchResponse page : client.searchPages(collection, search.withMinTs(latestTs))) {
+                    deleteHits(client, page.hits());
+                }
+                return;
+            } catch (TidemarkClientException failure) {
+                if (!failure.getCode().equals("cursor_expired") || deletedCount == previousDeletedCount) {
+                    if (deletedCount > 0 || failure.isOutcomeUnknown()) {
+                        spec.commandLine()
+                                .getErr()
+                                .println("Stopped after at least " + deletedCount
+                                        + " deletes; run the command again to continue");
+                    }
+                    throw failure;
+                }
+                // The new search evaluates those documents again.
+                keptCount = 0;
+            }
+        }
+    }
+
+    private void deleteHits(TidemarkClient client, List<Hit> hits) {
+        if (hits.isEmpty()) {
+            return;
+        }
+        WriteRequest request = WriteRequest.ofConditionalDeletes(hits.stream()
+                .map(hit -> new ConditionalDelete(hit.id(), hit.commitTs()))
+                .toList());
+        latestTs = client.write(collection, request.withTimeoutMs(Limits.MAX_TIMEOUT_MS));
+        GetRequest get = GetRequest.of(request.deletes())
+                .withMinTs(latestTs)
+                .withFields(List.of())
+                .withTimeoutMs(Limits.MAX_TIMEOUT_MS);
+        int remainingCount = client.getDocuments(collection, get).documents().size();
+        keptCount += remainingCount;
+        deletedCount += hits.size() - remainingCount;
+    }
+}

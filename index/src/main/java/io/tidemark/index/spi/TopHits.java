@@ -74,9 +74,12 @@ public final class TopHits {
     }
 
     public Hits toHits() {
-        // A row's id shares a cache line with its timestamp, and the misses of this short loop overlap.
+        // The cache misses of these short loops overlap.
         for (int i = 0; i < size; i++) {
             heap[i].commitTs = heap[i].rows.getCommitTs(heap[i].row);
+        }
+        for (int i = 0; i < size; i++) {
+            var _ = heap[i].getIdPrefix();
         }
         Hits.Builder hits = Hits.newBuilder();
         for (Hit hit : sortHits()) {

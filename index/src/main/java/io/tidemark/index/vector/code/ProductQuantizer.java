@@ -85,18 +85,17 @@ public final class ProductQuantizer {
         return choices;
     }
 
-    /** Returns a chunk's dot product with each entry, indexed [subspace][entry], in units of {@code 1 / scale} of its mean squared length. */
+    /** Returns the tables of a chunk's dot product with each entry, in units of {@code 1 / scale} of its mean squared length. */
     static byte[] buildTables(float[] direction, int chunkIndex, int scale) {
         int[] chunk = scaleChunk(direction, chunkIndex);
-        byte[] tables = new byte[SUBSPACE_COUNT * ENTRY_COUNT];
+        int[] products = new int[SUBSPACE_COUNT * AXIS_COUNT];
         for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
             for (int axis = 0; axis < AXIS_COUNT; axis++) {
-                int dot = (computeDot(chunk, subspace, axis) * scale + (1 << (2 * UNIT_BITS - 1))) >> (2 * UNIT_BITS);
-                tables[subspace * ENTRY_COUNT + axis] = (byte) (dot - CodeScanKernels.TABLE_BIAS);
-                tables[subspace * ENTRY_COUNT + AXIS_COUNT + axis] = (byte) (-dot - CodeScanKernels.TABLE_BIAS);
+                products[subspace * AXIS_COUNT + axis] =
+                        (computeDot(chunk, subspace, axis) * scale + (1 << (2 * UNIT_BITS - 1))) >> (2 * UNIT_BITS);
             }
         }
-        return tables;
+        return CodeScanKernels.createTables(products);
     }
 
     private static int[] scaleChunk(float[] direction, int chunkIndex) {

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.ShortVector;
@@ -23,12 +24,21 @@ public final class CodeScanKernels {
     public static final int MAX_BLOCK_COUNT = Long.SIZE;
     public static final int SUBSPACE_COUNT = 16;
     public static final int ENTRY_COUNT = 64;
-    /** Entry {@code AXIS_COUNT + i} of a table is the negation of entry {@code i}, except for the bias. */
+    /** Entry {@code AXIS_COUNT + i} of a table is for the opposite direction of entry {@code i}. */
     public static final int AXIS_COUNT = ENTRY_COUNT / 2;
     /** Subtracted from each entry, because high sums matter and low ones do not. */
     public static final int TABLE_BIAS = 3;
     /** {@link #scaleTotals} divides by 2 to this power. */
     public static final int TOTAL_SHIFT = 7;
+
+    /** A product below the negation of this is mirrored at it. Such entries are rare, and occur in rows with low sums. */
+    public static final int MIRROR_PRODUCT = AXIS_COUNT / 2;
+
+    /** With a larger product, the argument of the absolute value would not fit a byte. */
+    public static final int MAX_PRODUCT = Byte.MAX_VALUE - MIRROR_PRODUCT;
+
+    /** In the result of {@link #createTables}, the offset of the half tables. */
+    private static final int HALF_TABLE_OFFSET = SUBSPACE_COUNT * ENTRY_COUNT;
 
     private static final VectorSpecies<Byte> BYTES = VectorSpecies.of(byte.class, CpuFeatures.PERMUTE_SHAPE);
     private static final VectorSpecies<Short> SHORTS = BYTES.withLanes(short.class);
@@ -42,6 +52,25 @@ public final class CodeScanKernels {
     public static final int SLOTS_PER_BLOCK_COST = HAS_WHOLE_TABLES ? 1 : 192 / LANE_COUNT;
 
     private CodeScanKernels() {}
+
+    /**
+     * Returns the tables for {@code products}, which are indexed [subspace][axis] and clamped to
+     * {@link #MAX_PRODUCT}. The entries, indexed
+     * [subspace][entry], precede the half tables, which only {@link #scanWithHalfTables} reads.
+     */
+    public static byte[] createTables(int[] products) {
+        byte[] tables = new byte[2 * HALF_TABLE_OFFSET];
+        for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
+            for (int axis = 0; axis < AXIS_COUNT; axis++) {
+                int raised = Math.clamp(products[subspace * AXIS_COUNT + axis], -MAX_PRODUCT, MAX_PRODUCT) + MIRROR_PRODUCT;
+                int entry = subspace * ENTRY_COUNT + axis;
+                tables[entry] = (byte) (Math.abs(raised) - MIRROR_PRODUCT - TABLE_BIAS);
+                tables[entry + AXIS_COUNT] = (byte) (Math.abs(raised - AXIS_COUNT) - MIRROR_PRODUCT - TABLE_BIAS);
+                tables[HALF_TABLE_OFFSET + subspace * AXIS_COUNT + axis] = (byte) (raised + axis);
+            }
+        }
+        return tables;
+    }
 
     /** Keeps each table in a register, so that a lookup for 64 rows is one permute. */
     public static long scanWithWholeTables(
@@ -116,7 +145,8 @@ public final class CodeScanKernels {
         return keptBlocks;
     }
 
-    /** Looks a code's axis up in one or two registers and then applies its sign, for two vectors of rows at a time. */
+    /** Looks a code's axis up in one or two registers, for two vectors of rows at a time. Subtracting the code removes the axis that the
+     * half table has added, and leaves the sign's bit, so that an absolute value applies the sign. */
     public static long scanWithHalfTables(
             long codeAddress,
             long blockBytes,
@@ -126,29 +156,27 @@ public final class CodeScanKernels {
             long[] masks,
             long[] keptMasks,
             long sumAddress) {
-        ByteVector zero = ByteVector.zero(BYTES);
+        ByteVector offsetSum = ByteVector.broadcast(BYTES, (byte) (-SUBSPACE_COUNT * (MIRROR_PRODUCT + TABLE_BIAS)));
         ByteVector minimum = ByteVector.broadcast(BYTES, minimumSum);
-        ByteVector lastAxis = ByteVector.broadcast(BYTES, (byte) (AXIS_COUNT - 1));
         ByteVector upperBit = ByteVector.broadcast(BYTES, (byte) LANE_COUNT);
-        ByteVector oppositeSum = ByteVector.broadcast(BYTES, (byte) (-2 * TABLE_BIAS));
         long keptBlocks = 0;
         for (long remaining = blocks; remaining != 0; remaining &= remaining - 1) {
             int block = Long.numberOfTrailingZeros(remaining);
             long mask = 0;
             for (int lane = 0; lane < BLOCK_SLOT_COUNT; lane += 2 * LANE_COUNT) {
                 long laneAddress = codeAddress + block * blockBytes + lane;
-                ByteVector firstSums = zero;
-                ByteVector secondSums = zero;
-                // A table and the codes of a subspace both take 64 bytes.
-                for (int offset = 0; offset < SUBSPACE_COUNT * ENTRY_COUNT; offset += ENTRY_COUNT) {
-                    long codes = (laneAddress + offset) & ADDRESS_MASK;
+                ByteVector firstSums = offsetSum;
+                ByteVector secondSums = offsetSum;
+                for (int offset = 0; offset < SUBSPACE_COUNT * AXIS_COUNT; offset += AXIS_COUNT) {
+                    // The codes of a subspace take twice the bytes of its half table.
+                    long codes = (laneAddress + 2L * offset) & ADDRESS_MASK;
                     ByteVector firstCodes = ByteVector.fromMemorySegment(BYTES, ALL, codes, ORDER);
                     ByteVector secondCodes = ByteVector.fromMemorySegment(BYTES, ALL, codes + LANE_COUNT, ORDER);
-                    ByteVector table = ByteVector.fromArray(BYTES, tables, offset);
+                    ByteVector table = ByteVector.fromArray(BYTES, tables, HALF_TABLE_OFFSET + offset);
                     ByteVector first = firstCodes.selectFrom(table);
                     ByteVector second = secondCodes.selectFrom(table);
                     if (LANE_COUNT < AXIS_COUNT) {
-                        table = ByteVector.fromArray(BYTES, tables, offset + LANE_COUNT);
+                        table = ByteVector.fromArray(BYTES, tables, HALF_TABLE_OFFSET + offset + LANE_COUNT);
                         first = first.blend(
                                 firstCodes.selectFrom(table),
                                 firstCodes.and(upperBit).eq(upperBit));
@@ -156,10 +184,10 @@ public final class CodeScanKernels {
                                 secondCodes.selectFrom(table),
                                 secondCodes.and(upperBit).eq(upperBit));
                     }
-                    firstSums = firstSums.add(
-                            first.blend(oppositeSum.sub(first), firstCodes.compare(VectorOperators.GT, lastAxis)));
-                    secondSums = secondSums.add(
-                            second.blend(oppositeSum.sub(second), secondCodes.compare(VectorOperators.GT, lastAxis)));
+                    firstSums = firstSums.add(first.sub(firstCodes).abs());
+                    secondSums = secondSums.add(second.sub(secondCodes).abs());
+                    // Keeps the compiler from loading four subspaces first, which spills registers.
+                    VarHandle.acquireFence();
                 }
                 long output = (sumAddress + (long) block * BLOCK_SLOT_COUNT + lane) & ADDRESS_MASK;
                 firstSums.intoMemorySegment(ALL, output, ORDER);
@@ -186,6 +214,8 @@ public final class CodeScanKernels {
             long[] keptMasks,
             long sumAddress) {
         long keptBlocks = 0;
+        // The length is a power of two. The compiler omits the bounds check of an index with this mask.
+        int indexMask = tables.length - 1;
         // The finished and the kept slots of the current block. An inner loop would end in an unpredictable branch.
         long finishedSlots = 0;
         long keptSlots = 0;
@@ -194,22 +224,22 @@ public final class CodeScanKernels {
             long slots = masks[block] & ~finishedSlots;
             int slot = Long.numberOfTrailingZeros(slots);
             long codes = (codeAddress + block * blockBytes + slot) & ADDRESS_MASK;
-            int sum = tables[ALL.get(JAVA_BYTE, codes) & 63]
-                    + tables[64 + (ALL.get(JAVA_BYTE, codes + 64) & 63)]
-                    + tables[128 + (ALL.get(JAVA_BYTE, codes + 128) & 63)]
-                    + tables[192 + (ALL.get(JAVA_BYTE, codes + 192) & 63)]
-                    + tables[256 + (ALL.get(JAVA_BYTE, codes + 256) & 63)]
-                    + tables[320 + (ALL.get(JAVA_BYTE, codes + 320) & 63)]
-                    + tables[384 + (ALL.get(JAVA_BYTE, codes + 384) & 63)]
-                    + tables[448 + (ALL.get(JAVA_BYTE, codes + 448) & 63)]
-                    + tables[512 + (ALL.get(JAVA_BYTE, codes + 512) & 63)]
-                    + tables[576 + (ALL.get(JAVA_BYTE, codes + 576) & 63)]
-                    + tables[640 + (ALL.get(JAVA_BYTE, codes + 640) & 63)]
-                    + tables[704 + (ALL.get(JAVA_BYTE, codes + 704) & 63)]
-                    + tables[768 + (ALL.get(JAVA_BYTE, codes + 768) & 63)]
-                    + tables[832 + (ALL.get(JAVA_BYTE, codes + 832) & 63)]
-                    + tables[896 + (ALL.get(JAVA_BYTE, codes + 896) & 63)]
-                    + tables[960 + (ALL.get(JAVA_BYTE, codes + 960) & 63)];
+            int sum = tables[ALL.get(JAVA_BYTE, codes) & indexMask]
+                    + tables[(64 + ALL.get(JAVA_BYTE, codes + 64)) & indexMask]
+                    + tables[(128 + ALL.get(JAVA_BYTE, codes + 128)) & indexMask]
+                    + tables[(192 + ALL.get(JAVA_BYTE, codes + 192)) & indexMask]
+                    + tables[(256 + ALL.get(JAVA_BYTE, codes + 256)) & indexMask]
+                    + tables[(320 + ALL.get(JAVA_BYTE, codes + 320)) & indexMask]
+                    + tables[(384 + ALL.get(JAVA_BYTE, codes + 384)) & indexMask]
+                    + tables[(448 + ALL.get(JAVA_BYTE, codes + 448)) & indexMask]
+                    + tables[(512 + ALL.get(JAVA_BYTE, codes + 512)) & indexMask]
+                    + tables[(576 + ALL.get(JAVA_BYTE, codes + 576)) & indexMask]
+                    + tables[(640 + ALL.get(JAVA_BYTE, codes + 640)) & indexMask]
+                    + tables[(704 + ALL.get(JAVA_BYTE, codes + 704)) & indexMask]
+                    + tables[(768 + ALL.get(JAVA_BYTE, codes + 768)) & indexMask]
+                    + tables[(832 + ALL.get(JAVA_BYTE, codes + 832)) & indexMask]
+                    + tables[(896 + ALL.get(JAVA_BYTE, codes + 896)) & indexMask]
+                    + tables[(960 + ALL.get(JAVA_BYTE, codes + 960)) & indexMask];
             ALL.set(JAVA_BYTE, (sumAddress + (long) block * BLOCK_SLOT_COUNT + slot) & ADDRESS_MASK, (byte) sum);
             keptSlots |= (long) ((minimumSum - 1 - (byte) sum) >>> 31) << slot;
             keptMasks[block] = keptSlots;

@@ -148,14 +148,19 @@ public class VectorKernelsTest extends KernelTestBase {
     void sumsTableEntries() {
         for (int trial = 0; trial < TRIAL_COUNT; trial++) {
             byte[] codes = drawBytes(BLOCK_COUNT * BLOCK_BYTES, 0, ENTRY_COUNT - 1);
-            byte[] tables = drawBytes(SUBSPACE_COUNT * ENTRY_COUNT, Byte.MIN_VALUE, Byte.MAX_VALUE);
-            IntStream.range(0, tables.length)
-                    .filter(i -> i % ENTRY_COUNT >= AXIS_COUNT)
-                    .forEach(i -> tables[i] = (byte) (-2 * CodeScanKernels.TABLE_BIAS - tables[i - AXIS_COUNT]));
+            int maxProduct = trial % 2 == 0 ? CodeScanKernels.MIRROR_PRODUCT : 2 * Byte.MAX_VALUE;
+            int[] products = drawIntegers(SUBSPACE_COUNT * AXIS_COUNT, -maxProduct, maxProduct);
+            byte[] tables = CodeScanKernels.createTables(products);
             byte[] expected = new byte[ROW_COUNT];
             for (int i = 0; i < codes.length; i++) {
                 int row = i / BLOCK_BYTES * Long.SIZE + i % Long.SIZE;
-                expected[row] = (byte) (expected[row] + tables[i % BLOCK_BYTES / Long.SIZE * ENTRY_COUNT + codes[i]]);
+                int product = Math.clamp(
+                        (codes[i] < AXIS_COUNT ? 1L : -1L)
+                                * products[i % BLOCK_BYTES / Long.SIZE * AXIS_COUNT + codes[i] % AXIS_COUNT],
+                        -CodeScanKernels.MAX_PRODUCT,
+                        CodeScanKernels.MAX_PRODUCT);
+                int entry = Math.max(product, -2 * CodeScanKernels.MIRROR_PRODUCT - product);
+                expected[row] = (byte) (expected[row] + entry - CodeScanKernels.TABLE_BIAS);
             }
             byte minimum = (byte) drawInteger(Byte.MIN_VALUE, Byte.MAX_VALUE);
             long[] masks = random.longs(BLOCK_COUNT).toArray();

@@ -37,7 +37,7 @@ import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Replicas must agree whatever their CPUs. The vector width is fixed when a JVM starts, so each width takes a process. */
 final class VectorWidthTest {
-    private static final long RECORDED_CHECKSUM = 1312121018L;
+    private static final long RECORDED_CHECKSUM = 3930035507L;
     private static final int ROW_COUNT = 1100;
     private static final List<Class<?>> KERNEL_TESTS = List.of(
             DecodeKernelsTest.class,

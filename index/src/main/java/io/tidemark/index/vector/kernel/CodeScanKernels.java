@@ -62,7 +62,8 @@ public final class CodeScanKernels {
         byte[] tables = new byte[2 * HALF_TABLE_OFFSET];
         for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
             for (int axis = 0; axis < AXIS_COUNT; axis++) {
-                int raised = Math.clamp(products[subspace * AXIS_COUNT + axis], -MAX_PRODUCT, MAX_PRODUCT) + MIRROR_PRODUCT;
+                int raised =
+                        Math.clamp(products[subspace * AXIS_COUNT + axis], -MAX_PRODUCT, MAX_PRODUCT) + MIRROR_PRODUCT;
                 int entry = subspace * ENTRY_COUNT + axis;
                 tables[entry] = (byte) (Math.abs(raised) - MIRROR_PRODUCT - TABLE_BIAS);
                 tables[entry + AXIS_COUNT] = (byte) (Math.abs(raised - AXIS_COUNT) - MIRROR_PRODUCT - TABLE_BIAS);

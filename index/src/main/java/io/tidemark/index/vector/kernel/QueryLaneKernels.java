@@ -82,7 +82,8 @@ public final class QueryLaneKernels {
     /** For twice {@link #VECTOR_LANE_COUNT} lanes. */
     public static void sumVectorPairs(long codeAddress, long tableAddress, long sumAddress) {
         long lowTables = tableAddress & ADDRESS_MASK;
-        // With a base of its own, each load is one instruction. The compiler would compute a shared address in two more.
+        // With a base of its own, each load is one instruction. The compiler would compute a shared address in two
+        // more.
         long highTables = (tableAddress + LANE_COUNT) & ADDRESS_MASK;
         for (int slot = 0; slot < BLOCK_SLOT_COUNT; slot++) {
             long codes = (codeAddress + slot) & ADDRESS_MASK;

@@ -38,6 +38,12 @@ public final class LaneFilter {
         maxTestCount = positions == null ? computeMaxTestCount(matches) : 0;
     }
 
+    /** Returns the cached matches of {@code filter} among the {@code rowCount} rows of a collection from {@code startRow}, or null. */
+    public static @Nullable PositionSet findCachedPositions(
+            RowOrder order, int startRow, int rowCount, CompiledFilter filter) {
+        return FilterCache.findMatches(FilterCache.createKey(order.orderId, startRow, rowCount, filter));
+    }
+
     private static long computeMaxTestCount(RowMatches matches) {
         double conversionCost = POSITION_COST * matches.estimateRowCount();
         RowMatcher matcher = matches.getMatcher();

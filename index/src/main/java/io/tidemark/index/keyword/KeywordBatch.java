@@ -1,6 +1,7 @@
 package io.tidemark.index.keyword;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.KeywordRequests;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.ReaderResponse;
@@ -118,6 +119,9 @@ public final class KeywordBatch {
     private TermLookup runQueries(List<KeywordQuery<?>> group) {
         TermLookup lookup = new TermLookup(
                 partitions, collectionId, snapshotTs, group.getFirst().request.getTextFieldMask());
+        if (!KeywordRequests.computesAllMatches(group.getFirst().request)) {
+            lookup.moveSampleToFront();
+        }
         boolean countsDocuments = false;
         for (KeywordQuery<?> query : group) {
             query.addTerms(lookup);

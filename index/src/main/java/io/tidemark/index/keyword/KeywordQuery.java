@@ -69,7 +69,14 @@ abstract sealed class KeywordQuery<T> {
                         filter == null ? null : new BlockFilter(terms.getBlock(), lookup.collectionId, filter),
                         null));
         runningScan = new RunningScan<>(
-                new QueryScan(blocks, lookup.getRowCount(), new Bm25(statistics), request, output, isAbandoned),
+                new QueryScan(
+                        blocks,
+                        lookup.getSampleBlockCount(),
+                        lookup.getRowCount(),
+                        new Bm25(statistics),
+                        request,
+                        output,
+                        isAbandoned),
                 resultReader);
     }
 

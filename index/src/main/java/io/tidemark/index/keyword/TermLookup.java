@@ -13,6 +13,7 @@ import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,11 +29,19 @@ final class TermLookup {
     private static final int MAX_SLICE_BLOCK_COUNT = 24;
     private static final int MAX_SLICE_ROW_COUNT = 65_536;
 
+    /** A block with fewer rows raises the threshold soon enough by itself. */
+    private static final int MIN_SAMPLED_ROW_COUNT = 65_536;
+    /** A block with less than one in this many of the rows is a good enough sample itself. */
+    private static final int MAIN_BLOCK_DIVISOR = 5;
+    /** A sample ends once it has one in this many of the rows. */
+    private static final int SAMPLE_DIVISOR = 16;
+
     final long collectionId;
-    /** Those that have searched rows, large ones first. */
+    /** Those that have searched rows: the sample, and then large ones first. */
     private final List<SearchedBlock> blocks = new ArrayList<>();
 
     private final Map<ByteString, Integer> termIndexes = new LinkedHashMap<>();
+    private int sampleBlockCount;
     private long rowCount;
     private long documentCount;
     private long totalLength;
@@ -81,6 +90,31 @@ final class TermLookup {
                         : new SearchedBlock(
                                 snapshot.selectFields(fieldMask),
                                 row -> TextFields.selectFields(textReader.apply(row), fieldMask)));
+    }
+
+    /**
+     * Moves a few smaller blocks, the <i>sample</i>, before the blocks that have most of the rows. Their hits predict a threshold,
+     * without which the first ranges of a large block would add up all terms.
+     */
+    void moveSampleToFront() {
+        int start = 0;
+        while (start < blocks.size()
+                && blocks.get(start).snapshot.rowCount
+                        >= Math.max(MIN_SAMPLED_ROW_COUNT, rowCount / MAIN_BLOCK_DIVISOR)) {
+            start++;
+        }
+        // A partition's smallest blocks have its most often edited documents, which are least typical.
+        int maxEnd = Math.min(blocks.size(), 2 * start);
+        int end = start;
+        for (long sampleRowCount = 0; end < maxEnd && sampleRowCount < rowCount / SAMPLE_DIVISOR; end++) {
+            sampleRowCount += blocks.get(end).snapshot.rowCount;
+        }
+        sampleBlockCount = end - start;
+        Collections.rotate(blocks.subList(0, end), sampleBlockCount);
+    }
+
+    int getSampleBlockCount() {
+        return sampleBlockCount;
     }
 
     /** Precedes {@link #findTerms}. Returns the index of each term. */

@@ -1,9 +1,11 @@
 package io.tidemark.index.keyword;
 
 import static io.tidemark.index.keyword.NaiveScorer.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Limits;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.index.spi.FakeRows;
@@ -202,6 +204,47 @@ class KeywordSearchTest {
             for (long snapshotTs : new long[] {3000, 3003, 3001, 3010, 3008, 3040, 1000, 1030, 990, 10, 3041}) {
                 scorer.assertSearchIsExact(
                         List.of(new PartitionSources<>(List.of(source))), 1, snapshotTs, createRequest(10, terms));
+            }
+        }
+    }
+
+    /** The sample has the best rows of one query, none of another, and most matches of the filter. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void isExactIfTheSampleIsNotTypical(int sampleRepeatCount) throws IOException {
+        Random random = new Random(sampleRepeatCount);
+        List<Version> versions = new ArrayList<>();
+        List<Source<KeywordIndex>> sources = new ArrayList<>();
+        for (int rowCount : new int[] {70_000, 6000}) {
+            boolean isSample = !sources.isEmpty();
+            int start = versions.size();
+            for (int row = 0; row < rowCount; row++) {
+                String text = "outage ".repeat(random.nextInt(3) + (isSample ? 2 * sampleRepeatCount : 0))
+                        + (isSample ? "" : "refund ")
+                        + "other ".repeat(random.nextInt(1, 40));
+                versions.add(new Version(
+                        1,
+                        ByteString.copyFromUtf8("id" + versions.size()),
+                        text,
+                        isSample || row % 500 == 0 ? 1 : 50,
+                        1,
+                        Long.MAX_VALUE));
+            }
+            sources.add(KeywordSources.writeSegment(
+                    List.of(KeywordSources.createHead(versions.subList(start, versions.size()))), _ -> true));
+        }
+        List<PartitionSources<KeywordIndex>> partitions = List.of(new PartitionSources<>(sources));
+        TermLookup lookup = new TermLookup(partitions, 1, MAX_TS, TextFields.ALL_FIELDS);
+        lookup.moveSampleToFront();
+        assertThat(lookup.getSampleBlockCount()).isEqualTo(1);
+
+        NaiveScorer scorer = new NaiveScorer(versions);
+        for (List<String> terms : List.of(List.of("outage"), List.of("refund"), List.of("outage", "refund", "other"))) {
+            scorer.assertSearchIsExact(partitions, 1, MAX_TS, createRequest(100, terms));
+            // The later searches find the filter's rows in the cache.
+            for (int repeat = 0; repeat < 3; repeat++) {
+                scorer.assertSearchIsExact(
+                        partitions, 1, MAX_TS, createRequest(100, terms).setFilter(RowVersion.createRangeFilter(1, 2)));
             }
         }
     }

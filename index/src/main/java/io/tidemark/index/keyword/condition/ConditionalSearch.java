@@ -120,7 +120,13 @@ public final class ConditionalSearch {
                 .mapToLong(block -> block.selectedRowCount)
                 .sum();
         TopHits topHits = new QueryScan(
-                        scannedBlocks, rowCount, scorer, request, QueryScan.Output.TOP_HITS, isAbandoned)
+                        scannedBlocks,
+                        /* sampleBlockCount= */ 0,
+                        rowCount,
+                        scorer,
+                        request,
+                        QueryScan.Output.TOP_HITS,
+                        isAbandoned)
                 .findTopHits();
         for (boolean hasPrefix : new boolean[] {true, false}) {
             for (BlockMatches block : blocks) {

@@ -50,6 +50,14 @@ public final class BlockFilter {
         return laneFilter;
     }
 
+    /** Returns the matching rows if an earlier query has listed them. It does not look up the filter's values. */
+    @Nullable
+    PositionSet findCachedRows() {
+        return order == null
+                ? null
+                : LaneFilter.findCachedPositions(order, block.getSourceRowAtRank(0), block.getRowCount(), filter);
+    }
+
     /** Returns true only if no row matches. */
     public boolean isEmpty() {
         return estimateShare() == 0;

@@ -63,6 +63,11 @@ public final class QueryBlock {
         if (filter == null) {
             return true;
         }
+        PositionSet cachedRows = filter.findCachedRows();
+        if (cachedRows != null) {
+            maskFilterRows(cachedRows);
+            return cachedRows.getMemberCount() > 0;
+        }
         long postingCount = 0;
         for (Postings postings : terms.postings()) {
             postingCount += postings == null ? 0 : postings.getRowCount();
@@ -76,11 +81,20 @@ public final class QueryBlock {
         double maxTestCount = Math.min((double) postingCount, maskShare * terms.getRowCount());
         PositionSet rows = filter.findRows((long) Math.min(maxTestCount, hitCount / filter.estimateShare()));
         if (rows != null) {
-            filterRows = rows;
-            untestedFilter = null;
-            maskShare *= (double) rows.getMemberCount() / terms.getRowCount();
+            maskFilterRows(rows);
         }
         return true;
+    }
+
+    private void maskFilterRows(PositionSet rows) {
+        filterRows = rows;
+        untestedFilter = null;
+        maskShare *= (double) rows.getMemberCount() / terms.getRowCount();
+    }
+
+    /** Precedes {@link #planFilter}. */
+    double estimateFilterShare() {
+        return untestedFilter == null ? 1 : untestedFilter.estimateShare();
     }
 
     /** Returns the mask's bits for the 64 rows of the range from offset {@code 64 * wordIndex}. */

@@ -25,7 +25,13 @@ public final class QueryScan {
     /** The started blocks can have this many times their share of a filter's rows, as with a range of times. */
     private static final double MAX_FILTER_SKEW = 1.2;
 
+    /** The sample has the recent rows, which can be this many times as likely to be hits. */
+    private static final double MAX_SAMPLE_SKEW = 2;
+    /** While the threshold rises from 0, a block of the sample collects about this many hits more than its share. */
+    private static final int EXTRA_SAMPLE_HIT_COUNT = 10;
+
     private final List<QueryBlock> blocks;
+    private final int sampleBlockCount;
     private final long totalRowCount;
     private final Bm25 bm25;
     private final KeywordRequest request;
@@ -39,17 +45,19 @@ public final class QueryScan {
     }
 
     /**
-     * @param blocks large ones first
+     * @param blocks the {@code sampleBlockCount} blocks of the sample, and then large ones first
      * @param totalRowCount the sum of their {@link QueryBlock#selectedRowCount}
      */
     public QueryScan(
             List<QueryBlock> blocks,
+            int sampleBlockCount,
             long totalRowCount,
             Bm25 bm25,
             KeywordRequest request,
             Output output,
             BooleanSupplier isAbandoned) {
         this.blocks = blocks;
+        this.sampleBlockCount = sampleBlockCount;
         this.totalRowCount = totalRowCount;
         this.bm25 = bm25;
         this.request = request;
@@ -91,7 +99,12 @@ public final class QueryScan {
         private final CandidateCollector collector;
         private final RangeScanner scanner;
         private int nextBlock;
-        private long startedRowCount;
+
+        // A row of the sample counts as more than one if the filter matches more of those.
+        private double startedWeight;
+        private double totalWeight = totalRowCount;
+        /** The filter's share of the first block after the sample; 0 until it is computed. */
+        private double mainFilterShare;
 
         Pass(ScoredRowSink sink, @Nullable ThresholdEstimator estimator, float knownThreshold) {
             this.sink = sink;
@@ -103,19 +116,36 @@ public final class QueryScan {
         void scanBlocks(int endBlock) {
             buffers.acquireSums();
             while (nextBlock < endBlock) {
+                boolean isSample = nextBlock < sampleBlockCount;
                 QueryBlock block = blocks.get(nextBlock++);
+                double weight = block.selectedRowCount * (isSample ? estimateFilterSkew(block) : 1);
+                totalWeight += weight - block.selectedRowCount;
                 // The ranges of a block are no random sample, so all of it counts from its start.
-                startedRowCount += block.selectedRowCount;
-                double hitCount = (double) request.getHitCount() * block.selectedRowCount / totalRowCount;
-                if (block.terms.hasPostings() && block.planFilter(CANDIDATES_PER_HIT * hitCount)) {
+                startedWeight += weight;
+                double hitCount = request.getHitCount() * weight / totalWeight;
+                if (block.terms.hasPostings()
+                        && block.planFilter(CANDIDATES_PER_HIT
+                                * (isSample ? MAX_SAMPLE_SKEW * hitCount + EXTRA_SAMPLE_HIT_COUNT : hitCount))) {
                     if (estimator != null) {
-                        estimator.setStartedShare(
-                                (request.hasFilter() ? MAX_FILTER_SKEW : 1) * startedRowCount / totalRowCount);
+                        double skew = isSample ? MAX_SAMPLE_SKEW : request.hasFilter() ? MAX_FILTER_SKEW : 1;
+                        estimator.setStartedShare(skew * startedWeight / totalWeight);
                     }
                     scanBlock(block, scanner);
                 }
             }
             buffers.releaseSums();
+        }
+
+        /** Returns how many times the share of the filter's rows in a block of the sample exceeds that in the main blocks, or 1. */
+        private double estimateFilterSkew(QueryBlock block) {
+            if (!request.hasFilter()) {
+                return 1;
+            }
+            if (mainFilterShare == 0) {
+                QueryBlock main = blocks.get(sampleBlockCount);
+                mainFilterShare = Math.max(main.estimateFilterShare(), 1.0 / main.selectedRowCount);
+            }
+            return Math.max(1, block.estimateFilterShare() / mainFilterShare);
         }
 
         /** Returns the score below which rows may have been skipped. */

@@ -17,7 +17,12 @@ final class RepairModel {
     private final Map<String, Long> versionsById = new HashMap<>();
     private final Map<String, Long> commitTimestampsById = new HashMap<>();
 
-    /** Returns 0 if the id has never had a document. */
+    /** A recovery gives every document a new {@code commit_ts}, so no earlier one meets a condition. */
+    void recordRecovery() {
+        commitTimestampsById.clear();
+    }
+
+    /** Returns 0 if the id has had no write since the start or the last recovery. */
     long getLastCommitTs(String id) {
         return commitTimestampsById.getOrDefault(id, 0L);
     }
@@ -65,7 +70,7 @@ final class RepairModel {
     }
 
     private boolean isConditionMet(String id, @Nullable Long ifCommitTs) {
-        return ifCommitTs == null || ifCommitTs == getLastCommitTs(id);
+        return ifCommitTs == null || ifCommitTs.equals(commitTimestampsById.get(id));
     }
 
     /** Returns false if the operation does not apply. */

@@ -186,6 +186,7 @@ class RepairModelTest {
         client.deleteCollection(COLLECTION);
         contentByPinnedTs.clear();
         runCommand("recover", "--object-store=" + getCopy());
+        model.recordRecovery();
         writeOperations(0);
     }
 

@@ -107,7 +107,8 @@ class OpenApiTest {
                 {'upserts': [{'id': '1', 'text': 'Red kettles', 'version': 3, 'vector': [1, 0.5],
                               'attributes': {'n': 1, 'tags': ['x'], 'open': true, 'none': null}},
                              {'id': '2', 'text': 'A red kettle', 'vector': [0, 1]}, {'id': '3', 'text': 'kettle'}],
-                 'deletes': ['4', {'id': '5', 'version': 1}], 'patches': [{'id': '6', 'attributes': {'n': null}}],
+                 'deletes': ['4', {'id': '5', 'version': 1}, {'id': '7', 'if_commit_ts': 1}],
+                 'patches': [{'id': '6', 'attributes': {'n': null}}, {'id': '8', 'vector': [1, 0], 'if_commit_ts': 1}],
                  'timeout_ms': 30000}""").get("commit_ts").asLong();
         callSearches(commitTs);
         callOperation("search", "a", """

@@ -2,9 +2,6 @@ package io.tidemark.clustertests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Ascii;
-import com.google.common.base.Stopwatch;
-import com.google.common.collect.Lists;
 import java.io.BufferedReader;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -12,7 +9,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
@@ -39,23 +35,13 @@ final class JsonApi implements AutoCloseable {
 
     /** Sends {@code count} copies of one request as a batch, and returns their statuses. */
     List<Integer> sendBatch(String path, Object body, int count) {
-        return Lists.transform(sendTimedBatch(path, body, count), BatchOutcome::status);
-    }
-
-    record BatchOutcome(int status, String bodyStart, Duration latency) {}
-
-    List<BatchOutcome> sendTimedBatch(String path, Object body, int count) {
         String lines = MAPPER.writeValueAsString(Map.of("path", path)) + "\n" + MAPPER.writeValueAsString(body) + "\n";
-        Stopwatch stopwatch = Stopwatch.createStarted();
         InputStream response =
                 sendBytes("POST", "/v1/batch", lines.repeat(count).getBytes(UTF_8));
         return new BufferedReader(new InputStreamReader(response, UTF_8))
                 .lines()
                 .gather(Gatherers.windowFixed(2))
-                .map(pair -> new BatchOutcome(
-                        MAPPER.readTree(pair.getFirst()).required("status").asInt(),
-                        Ascii.truncate(pair.getLast(), 500, ""),
-                        stopwatch.elapsed()))
+                .map(pair -> MAPPER.readTree(pair.getFirst()).required("status").asInt())
                 .toList();
     }
 

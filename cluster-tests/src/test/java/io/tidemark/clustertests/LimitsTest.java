@@ -10,7 +10,6 @@ import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.Document;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -342,7 +341,6 @@ class LimitsTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "large_writes_refused_on_slow_cores", message = "refused large writes", intermittent = true)
     void batchOfWritesThatAreLargeOnlyTogether() {
         createCollection(Map.of("partitions", 1));
         Map<String, Object> write = Map.of(
@@ -351,25 +349,9 @@ class LimitsTest {
                 "timeout_ms",
                 Limits.MAX_TIMEOUT_MS);
 
-        List<JsonApi.BatchOutcome> outcomes = api.sendTimedBatch(path + "/write", write, 16);
-        List<JsonApi.BatchOutcome> refusals =
-                outcomes.stream().filter(outcome -> outcome.status() != 200).toList();
-        assertThat(outcomes).hasSize(16);
-        // On slow cores, the last writes wait for the documented half of their timeout behind the others.
-        assertThat(refusals).hasSizeLessThanOrEqualTo(8).allSatisfy(refusal -> {
-            assertThat(refusal.bodyStart()).contains("overloaded", "writes arrive faster than partition");
-            assertThat(refusal.latency()).isGreaterThanOrEqualTo(Duration.ofMillis(Limits.MAX_TIMEOUT_MS / 2));
-        });
-        int refusedCount = refusals.size();
-        if (refusedCount > 0) {
-            assertThat(api.sendBatch(path + "/write", write, refusedCount))
-                    .hasSize(refusedCount)
-                    .containsOnly(200);
-        }
+        assertThat(api.sendBatch(path + "/write", write, 16)).hasSize(16).containsOnly(200);
         commitWrite("deletes", List.of("missing"));
         assertThat(countMatches(Map.of("and", List.of()))).isEqualTo(1);
-        // Last, so that the expected failure hides no other assertion.
-        assertThat(refusals).as("refused large writes").isEmpty();
     }
 
     @Test

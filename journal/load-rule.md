@@ -11,8 +11,8 @@ The root's limit is the completion rate times a target latency. Readers report n
 
 | Question | Choice | Why |
 |---|---|---|
-| Target | 150 ms; 50 ms while arrivals exceed the capacity | In an early model, no single target gave both full goodput and timely answers in overload. |
-| Capacity | The highest recent completion rate. It cannot fall under the lower target, and is measured again after 30 s. | With the current rate, the lower limit would confirm itself. |
+| Target | 150 ms, [later up to 300](#a-capacity-that-must-be-confirmed); 50 ms while arrivals exceed the capacity | In an early model, no single target gave both full goodput and timely answers in overload. |
+| Capacity | The highest recent completion rate. It cannot fall under the lower target, and was measured again after 30 s. | With the current rate, the lower limit would confirm itself. |
 | Long round trips | A ping, which the peer's network thread answers | The least latency of recent reads rises under a standing queue, and cheap reads hide a search's three rounds. |
 | Start of shedding | The backlog exceeds half a timeout of capacity | Waiting for the first expiry answers over 1% of a minute's reads late (calculated). |
 | End of shedding | 1 s without a refusal | With 100 ms, an overload of 8% rebuilt its queue again and again, and had a median of 385 ms. |
@@ -57,9 +57,36 @@ The first adaptive version was late for 12 s, probably because the noisy peak ra
 A simulated reader with batch costs and 80 ms of fixed latency showed a fault of the fixed target: it takes that latency for saturation, and answers 200 to 370 of 3,600 reads a second.
 The adaptive rule answers 730 to 900 of 3,300, and has a p99 of about 100 ms in a lasting mild overload.
 
+That rule is `f454be95`. It was not applied.
+
+## A capacity that must be confirmed
+
+Brokers refused requests for tens of seconds on half-idle clusters. `CapacityMeasurementTest` simulates four causes; 15 of its first 26 cases failed with the fixed rule.
+
+| Cause | Change | Last refusal, before; after |
+|---|---|---|
+| A load steps up while the cluster is cold or slow, so the measured capacity is too low. Under the 50 ms target, a cluster with more latency than that never exceeds it. | The low target ends unless, once in 0.5 s, the latency is below 80 ms and the completion rate is near the capacity. "Near" is a third of the excess arrivals, and at most half of the capacity. | To the end of the run (17 s); under 2 s in 15 of 16 cases, and 5.7 s in the other |
+| Every read takes over 150 ms without a queue, as while one of many readers is silent. The limit then falls with every completion. | The normal target is 2.5 times the base latency, up to 300 ms. The base is the latency while arrivals are below the capacity. | To the end of the run; none at 200 and 250 ms |
+| A load starts from idle, and its backlog is compared with a completion rate that is still rising. | The backlog is compared with the rate that the current limit admits. | At 60; 90; 120 ms of latency: 0.4 s; 0.8 s; to the end. Now none; 0.5 s; 0.6 s |
+| The end of an outage releases a second of reads at once, and the broker sheds the next ones. `slow-partition` showed refusals that named no partition. | Reads that have waited for a snapshot count neither as arrivals nor as backlog. | Up to 0.5 s in 5 of 8 cases; in 1, which is the previous row's |
+
+In five simulated minutes at three times the load, 0.24 to 0.75% of the answers took over 150 ms before, and 0.25 to 0.71% after.
+
+| Tried in the simulation | Result |
+|---|---|
+| A constant normal target of 300 ms | Up to 1.7% late answers, from the overload's start and each new measurement |
+| An integral of the evidence in place of the 0.5 s timeout, without the latency condition | The limit's constant term kept small capacities confirmed, and refusals lasted to the end. |
+| No shedding until the cluster is saturated | The first 200 ms of an overload were answered late: 1.2%. |
+| A normal target of up to 400 ms | No further case passed. |
+
+The higher target exposed an unfair order: among 5,000 collections, one with two running reads waited behind all idle ones until it was refused. Up to three running reads now count as none.
+
+I rejected a probe of the limit's effect on the completion rate by reasoning. With ten brokers, one broker's limit hardly changes the common latency, so each would always find more room.
+
 ## Open
 
-- An overload of under 15% keeps the higher target, so its answers take over 150 ms. So does a loss of capacity at a constant load, until the remembered capacity has decayed.
+- A wrong capacity that equals the completion rate under the low target lasts for 8 s.
+- An overload of under 15% keeps the higher target, so its answers take up to 300 ms. So does a loss of capacity at a constant load, until the remembered capacity has decayed.
 - Mergers keep their own timeouts for suspicion (`HeartbeatJitter`), and a root that is itself paused for 300 ms takes its peers for silent.
 - A result that is too large is still discarded and requested again with a permit.
 - The warm-up changes no document, so the readers' write path is cold when a cluster becomes ready.

@@ -5,7 +5,7 @@ The independent testers of the broker's and the import's fixes read the tests an
 | Where | Difference |
 |---|---|
 | `pinned-cursors` | It sets `log_retention=2m`, so its disk gates do not measure the default. With the default [copy hold](bugs/slow-store-copy.md), `disk_falls_back` fails: the gate needs replaced segments deleted within 100 s, and the promised restore needs them for a copy of 8 minutes. |
-| `LimitsTest` | That all 16 large Han writes commit is an [intermittent expected failure](bugs/k49-concurrent-large-writes.md). Batches have longer timeouts. |
+| `LimitsTest` | Batches have longer timeouts. That all 16 large Han writes commit is [required again](bugs/k49-concurrent-large-writes.md). |
 | `UpgradeTest` | Sorted cursors of earlier releases must [expire](bugs/k29-cursors-of-earlier-releases.md); before, they had to continue. |
 | `HighlighterTest` | Its 20 ms limit for a deadline applies to the fastest of five runs. The unfixed code took 235 to 551 ms. |
 | The product under P9 | The copy hold shortens the time that indexers have for an erasure. P9 has no such limit. |

@@ -20,9 +20,8 @@ I considered a higher weight for non-ASCII bytes and did not build it: random AS
 **Tests.** `ConcurrentLargeWritesTest`, `LimitsTest`, `OverdueSealTest`, `CollectionBacklogTest` and `DeferralPolicyTest`.
 
 **Cost.** Each document of over 256 KiB is written as a run. A bulk load on slow cores goes through backlogs more often.
-On 3 cores, the last of `LimitsTest`'s 16 writes of 1 MB then waited half of its 30 s and was refused, as documented. The test had accepted no refusal.
-It now accepts that refusal alone, after that time, for at most half of the writes, and requires that one repetition commits the rest.
+Credits admit such writes only as fast as the readers index them, and a write waits for at most half of its timeout. That is the documented backpressure.
 
-**Open** (`large_writes_refused_on_slow_cores`). The test ends with the original assertion that no write is refused, as an intermittent expected failure.
-Credits admit these writes only as fast as the readers index them, and a write waits for at most 15 s. In a later run on 3 cores, all 16 committed, the last after 10.6 s.
-No fix was attempted: it needs faster indexing of a backlog, and admitting more would undo the bound above.
+`LimitsTest` accepted such refusals for a time, and now requires again that all 16 writes of 1 MB commit. They cost 33 core-seconds on a cold cluster: the indexer 15,
+the keyword reader 11, the vector reader 4 and the broker 3, and compilers are a quarter or more of the readers' part. So the test needs at least 3 free cores.
+On 3 cores that other jobs also used, the writes committed within 10.4 s once, and the test refused 3 or 4 of them in three runs.

@@ -43,11 +43,11 @@ public final class AdmissionController {
     }
 
     /** Blocks until the read may run, or throws {@code overloaded}. The caller closes the permit. */
-    public Permit acquirePermit(ReadClass readClass, Deadline deadline) {
+    public Permit acquirePermit(ReadClass readClass, Deadline deadline, long snapshotWaitNanos) {
         Thread owner = Thread.currentThread();
         ReadTicket ticket;
         synchronized (this) {
-            ticket = new ReadTicket(readClass, deadline, System.nanoTime(), () -> LockSupport.unpark(owner));
+            ticket = new ReadTicket(readClass, deadline, snapshotWaitNanos, System.nanoTime(), () -> LockSupport.unpark(owner));
             queue.offerRead(ticket, ticket.offerNanos);
         }
         while (ticket.isWaiting()) {

@@ -31,6 +31,10 @@ class ReadGroup {
     int writeCount;
 
     long lastRefusalNanos;
+
+    /** The waiting reads without {@link ReadTicket#hasWaitedForOutage}. */
+    private int backlogCount;
+
     private long backlogStartNanos;
 
     ReadGroup(ReadLimit limit, long nowNanos) {
@@ -46,21 +50,31 @@ class ReadGroup {
         return nowNanos - lastRefusalNanos < SHEDDING_NANOS;
     }
 
-    void addWaitingRead(long nowNanos) {
-        if (waitingCount++ == 0) {
+    void addWaitingRead(ReadTicket ticket, long nowNanos) {
+        waitingCount++;
+        if (!ticket.hasWaitedForOutage && backlogCount++ == 0) {
             backlogStartNanos = nowNanos;
         }
     }
 
+    void removeWaitingRead(ReadTicket ticket) {
+        waitingCount--;
+        backlogCount -= ticket.hasWaitedForOutage ? 0 : 1;
+    }
+
     /** Returns true if the waiting reads need over {@code maxWaitNanos} to start, or if the overload is no longer a burst. */
     boolean hasExcessBacklog(long maxWaitNanos, long nowNanos) {
-        return waitingCount > 0
-                && (isBacklogLongerThan(maxWaitNanos) || limit.getOverloadSeconds() > 2 * maxWaitNanos / 1e9)
+        return backlogCount > 0
+                && (backlogCount > countStartableReads(maxWaitNanos) || limit.getOverloadSeconds() > 2 * maxWaitNanos / 1e9)
                 && nowNanos - backlogStartNanos >= Math.max(MIN_BACKLOG_NANOS, maxWaitNanos / 3);
     }
 
     boolean isBacklogLongerThan(long durationNanos) {
-        return waitingCount > Math.max(limit.getSize(), limit.estimateCompletionCount(durationNanos));
+        return waitingCount > countStartableReads(durationNanos);
+    }
+
+    private double countStartableReads(long durationNanos) {
+        return Math.max(limit.getSize(), limit.estimateCompletionCount(durationNanos));
     }
 
     boolean hasRoomForWrite() {

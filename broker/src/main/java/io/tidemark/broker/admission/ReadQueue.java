@@ -97,8 +97,10 @@ final class ReadQueue {
         ClassReads reads = classes.computeIfAbsent(ticket.readClass, _ -> new ClassReads(nowNanos));
         reads.lastReadNanos = nowNanos;
         removeIdleClasses(nowNanos);
-        reads.limit.recordArrival(networkNanos.getAsLong(), nowNanos);
-        allReads.limit.recordArrival(networkNanos.getAsLong(), nowNanos);
+        if (!ticket.hasWaitedForOutage) {
+            reads.limit.recordArrival(networkNanos.getAsLong(), nowNanos);
+            allReads.limit.recordArrival(networkNanos.getAsLong(), nowNanos);
+        }
         startWaitingReads(reads, nowNanos);
         if (reads.runningCount + reads.waitingCount >= MAX_READ_COUNT - allReads.runningCount - allReads.waitingCount) {
             ticket.state = State.REFUSED;
@@ -125,8 +127,8 @@ final class ReadQueue {
         ticket.sequenceNumber = ++nextSequenceNumber * (isShedding ? -1 : 1);
         detachClass(reads);
         reads.waiting.add(ticket);
-        reads.addWaitingRead(nowNanos);
-        allReads.addWaitingRead(nowNanos);
+        reads.addWaitingRead(ticket, nowNanos);
+        allReads.addWaitingRead(ticket, nowNanos);
         attachClass(reads);
     }
 
@@ -247,8 +249,8 @@ final class ReadQueue {
     private void removeWaitingRead(ClassReads reads, ReadTicket ticket) {
         detachClass(reads);
         reads.waiting.remove(ticket);
-        reads.waitingCount--;
-        allReads.waitingCount--;
+        reads.removeWaitingRead(ticket);
+        allReads.removeWaitingRead(ticket);
     }
 
     private void removeIdleClasses(long nowNanos) {

@@ -7,6 +7,8 @@ final class ReadTicket {
     /** The wait during shedding is 20 ms with the default timeout. */
     private static final int SHEDDING_TIMEOUT_DIVISOR = 50;
 
+    private static final int LATE_TIMEOUT_DIVISOR = 10;
+
     enum State {
         WAITING,
         RUNNING,
@@ -17,6 +19,9 @@ final class ReadTicket {
     final ReadClass readClass;
     final Deadline deadline;
     final long offerNanos;
+
+    /** The end of an outage releases such reads at once, so they show neither the arrival rate nor an excess backlog. */
+    final boolean hasWaitedForOutage;
 
     /** Leaves the read half of its remaining time to run. */
     final long maxWaitNanos;
@@ -34,17 +39,19 @@ final class ReadTicket {
     /** Orders the waiting reads: the oldest first, but during shedding the newest. */
     long sequenceNumber;
 
-    ReadTicket(ReadClass readClass, Deadline deadline, long nowNanos, Runnable stateListener) {
+    /** @param snapshotWaitNanos the time for which the read has waited for its snapshot */
+    ReadTicket(ReadClass readClass, Deadline deadline, long snapshotWaitNanos, long nowNanos, Runnable stateListener) {
         this.readClass = readClass;
         this.deadline = deadline;
         this.stateListener = stateListener;
         offerNanos = nowNanos;
+        hasWaitedForOutage = snapshotWaitNanos > deadline.getTimeoutNanos() / LATE_TIMEOUT_DIVISOR;
         maxWaitNanos = (deadline.getExpiryNanos() - nowNanos) / 2;
     }
 
     /** Returns true if the read has used a tenth of its timeout before the queue, as when it has waited for a snapshot. */
     boolean isLate() {
-        return offerNanos - deadline.arrivalNanos() > deadline.getTimeoutNanos() / 10;
+        return offerNanos - deadline.arrivalNanos() > deadline.getTimeoutNanos() / LATE_TIMEOUT_DIVISOR;
     }
 
     long computeTimeoutNanos(boolean isShedding) {

@@ -120,7 +120,7 @@ public final class ReadOpener {
             }
             long selectedNanos = System.nanoTime();
             context.stages().recordDuration(Stage.SNAPSHOT, selectedNanos - startNanos);
-            Permit permit = acquirePermit(new ReadClass(collection.getId(), isExpensive), partitions, deadline);
+            Permit permit = acquirePermit(new ReadClass(collection.getId(), isExpensive), partitions, deadline, selectedNanos - startNanos);
             context.stages().recordDuration(Stage.ADMISSION, System.nanoTime() - selectedNanos);
             return new SnapshotRead(
                     context,
@@ -133,9 +133,9 @@ public final class ReadOpener {
         }
     }
 
-    private Permit acquirePermit(ReadClass readClass, BitSet partitions, Deadline deadline) {
+    private Permit acquirePermit(ReadClass readClass, BitSet partitions, Deadline deadline, long snapshotWaitNanos) {
         try {
-            return admission.acquirePermit(readClass, deadline);
+            return admission.acquirePermit(readClass, deadline, snapshotWaitNanos);
         } catch (TidemarkException e) {
             throw outages.addOutages(e, partitions, deadline);
         }

@@ -15,17 +15,17 @@ class AdmissionControllerTest {
     void blocksAtTheLimitAndRefusesBeforeTheTimeout() {
         AdmissionController admission = new AdmissionController(() -> 0);
         ReadClass readClass = new ReadClass(1, true);
-        List<Permit> permits = Stream.generate(() -> admission.acquirePermit(readClass, Deadline.startNow(1)))
+        List<Permit> permits = Stream.generate(() -> admission.acquirePermit(readClass, Deadline.startNow(1), 0))
                 .limit(ReadQueue.MIN_CLASS_LIMIT)
                 .toList();
 
-        assertThatThrownBy(() -> admission.acquirePermit(readClass, Deadline.startNow(5)))
+        assertThatThrownBy(() -> admission.acquirePermit(readClass, Deadline.startNow(5), 0))
                 .hasMessageContaining("at capacity");
-        admission.acquirePermit(new ReadClass(1, false), Deadline.startNow(1)).close();
-        admission.acquirePermit(new ReadClass(2, true), Deadline.startNow(1)).close();
+        admission.acquirePermit(new ReadClass(1, false), Deadline.startNow(1), 0).close();
+        admission.acquirePermit(new ReadClass(2, true), Deadline.startNow(1), 0).close();
 
         CompletableFuture<Permit> queued = CompletableFuture.supplyAsync(
-                () -> admission.acquirePermit(readClass, Deadline.startNow(600_000)), Thread::startVirtualThread);
+                () -> admission.acquirePermit(readClass, Deadline.startNow(600_000), 0), Thread::startVirtualThread);
         while (admission.getWaitingCount() == 0) {
             assertThat(queued).isNotDone();
             Thread.onSpinWait();

@@ -3,6 +3,7 @@ package io.tidemark.broker.admission;
 import static io.tidemark.broker.admission.ReadQueueSimulation.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.broker.admission.ReadQueueSimulation.Outcome;
 import io.tidemark.broker.admission.ReadQueueSimulation.SimulatedServer;
 import java.util.List;
@@ -50,6 +51,7 @@ class CapacityMeasurementTest {
 
     /** The cold server's capacity equals the warm one's completion rate under the limit of an overload. */
     @Test
+    @ExpectedFailure(bug = "availability/capacity_confirmed_by_coincidence", message = "the last refusal")
     void aCapacityThatIsConfirmedByCoincidenceExpires() {
         server.readsPerSecond = 1_800;
         server.batchOverheadNanos = 20 * MS;
@@ -57,6 +59,7 @@ class CapacityMeasurementTest {
         List<Outcome> outcomes = addLoad(RATE, 0, 20_000);
         simulation.runEvents();
         assertThat(findLastRefusalMs(outcomes)).isLessThan(10_000);
+        assertThat(findLastRefusalMs(outcomes)).as("the last refusal").isLessThan(5_000);
     }
 
     /** The limit needs several round trips to grow. */
@@ -79,6 +82,15 @@ class CapacityMeasurementTest {
         assertThat(findLastRefusalMs(outcomes)).isZero();
     }
 
+    @Test
+    @ExpectedFailure(bug = "availability/sudden_load_outruns_limit", message = "the last refusal")
+    void aLoadThatStartsAtOnceOnASlowClusterIsNotRefused() {
+        server.stallNanos = 120 * MS;
+        List<Outcome> outcomes = addLoad(RATE, 0, 3_000);
+        simulation.runEvents();
+        assertThat(findLastRefusalMs(outcomes)).as("the last refusal").isZero();
+    }
+
     /** The other broker is lost, and this one's reads are slow for a second. */
     @ParameterizedTest
     @ValueSource(ints = {30, 60, 90})
@@ -90,6 +102,19 @@ class CapacityMeasurementTest {
         List<Outcome> outcomes = addLoad(RATE, 3_000, 10_000);
         simulation.runEvents();
         assertThat(findLastRefusalMs(outcomes)).isLessThan(7_000);
+    }
+
+    /** The reads of the outage's last second arrive at once. The refusal of a later read would name no partition. */
+    @ParameterizedTest
+    @CsvSource({"300,400,10", "300,600,30", "300,2000,60", "300,2000,120", "1000,1400,10", "1000,1400,30", "1000,2000,60"})
+    void theEndOfAnOutageRefusesNoLaterRead(int rate, int readsPerSecond, int stallMs) {
+        server.readsPerSecond = readsPerSecond;
+        server.stallNanos = stallMs * MS;
+        addLoad(rate, 0, 2_000);
+        simulation.addOutageLoad(queue, server, rate, 11_000, 12_000);
+        List<Outcome> outcomes = addLoad(rate, 12_001, 18_000);
+        simulation.runEvents();
+        assertThat(findLastRefusalMs(outcomes)).isZero();
     }
 
     /** The limits of {@code benchmarks/failure overload}, with batches and a pause of 60 ms every 5 s. */

@@ -61,7 +61,7 @@ That rule is `f454be95`. It was not applied.
 
 ## A capacity that must be confirmed
 
-Brokers refused requests for tens of seconds on half-idle clusters. `CapacityMeasurementTest` simulates four causes; 15 of its first 26 cases failed with the fixed rule.
+Brokers refused requests for tens of seconds on half-idle clusters. `CapacityMeasurementTest` simulates four causes; 18 of its first 26 cases failed with the fixed rule.
 
 | Cause | Change | Last refusal, before; after |
 |---|---|---|

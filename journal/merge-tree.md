@@ -104,6 +104,21 @@ a root window of 10 ms (2.93), and fetches through the mergers, although that ha
 a quarter of their queries or more. Most of them sent more messages for each answered query, up to twice as many. Plain Netty frames collapsed too. We have not found the cause.
 Our guess is feedback: a stall of 100 ms makes roots replace mergers and subscribe to readers directly, which adds load.
 
+One cause was found later: a latency above 150 ms [shrank the read limit](load-rule.md#a-capacity-that-must-be-confirmed).
+
+### Latency of a wide round
+
+On [40 real readers](full-rate.md), a keyword round took 28 to 65 ms and a probe 5 to 11. No batch waits for an earlier one anywhere in the tree, so I found no queue to remove.
+A fetch took 10 to 13 ms directly and 22 to 27 through the mergers, which is probably the tree's own cost there. The rest is the wait for the slowest of 20 readers; two new metrics separate these.
+
+| Change | Gain by itself |
+|---|---|
+| A root sends a batch as soon as it has two queries for each merger. With equal intervals at both levels, one message that misses its merger's dispatch delays the query by a whole interval. | In simulation, with 8 ms round trips between brokers and 7,000 reads/s a root, the mean fell from 40.5 to 32.1 ms. |
+| A merger keeps the hits that its share of the partitions is likely to contribute: 25 of 100 with ten mergers. | A root parses and reserves a quarter of the hits (calculated). Merging and sending were 18% of a real broker's samples at 15,000 queries/s. It was not timed; the earlier trial above showed 1%. |
+
+On the main job a broker's profile is flat. Its largest parts are the HTTP response's system calls (9%), the compiler (9%), writing JSON (7%), parsing readers' responses (6%) and
+fusion (5%). A broker is a sixth of the cluster, so halving any of them gains under 1%, and none was changed.
+
 ## 8 and 64 readers
 
 Shared VMs with one core for each reader, 250,000 documents a partition, TLS, default settings and an untuned seed (4127);

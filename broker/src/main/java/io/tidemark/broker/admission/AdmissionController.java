@@ -47,7 +47,8 @@ public final class AdmissionController {
         Thread owner = Thread.currentThread();
         ReadTicket ticket;
         synchronized (this) {
-            ticket = new ReadTicket(readClass, deadline, snapshotWaitNanos, System.nanoTime(), () -> LockSupport.unpark(owner));
+            ticket = new ReadTicket(
+                    readClass, deadline, snapshotWaitNanos, System.nanoTime(), () -> LockSupport.unpark(owner));
             queue.offerRead(ticket, ticket.offerNanos);
         }
         while (ticket.isWaiting()) {

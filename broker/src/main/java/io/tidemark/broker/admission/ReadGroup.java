@@ -65,7 +65,8 @@ class ReadGroup {
     /** Returns true if the waiting reads need over {@code maxWaitNanos} to start, or if the overload is no longer a burst. */
     boolean hasExcessBacklog(long maxWaitNanos, long nowNanos) {
         return backlogCount > 0
-                && (backlogCount > countStartableReads(maxWaitNanos) || limit.getOverloadSeconds() > 2 * maxWaitNanos / 1e9)
+                && (backlogCount > countStartableReads(maxWaitNanos)
+                        || limit.getOverloadSeconds() > 2 * maxWaitNanos / 1e9)
                 && nowNanos - backlogStartNanos >= Math.max(MIN_BACKLOG_NANOS, maxWaitNanos / 3);
     }
 

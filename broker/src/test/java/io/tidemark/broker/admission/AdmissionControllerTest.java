@@ -21,7 +21,9 @@ class AdmissionControllerTest {
 
         assertThatThrownBy(() -> admission.acquirePermit(readClass, Deadline.startNow(5), 0))
                 .hasMessageContaining("at capacity");
-        admission.acquirePermit(new ReadClass(1, false), Deadline.startNow(1), 0).close();
+        admission
+                .acquirePermit(new ReadClass(1, false), Deadline.startNow(1), 0)
+                .close();
         admission.acquirePermit(new ReadClass(2, true), Deadline.startNow(1), 0).close();
 
         CompletableFuture<Permit> queued = CompletableFuture.supplyAsync(

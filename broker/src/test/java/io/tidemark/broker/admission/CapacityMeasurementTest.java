@@ -3,9 +3,9 @@ package io.tidemark.broker.admission;
 import static io.tidemark.broker.admission.ReadQueueSimulation.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.broker.admission.ReadQueueSimulation.Outcome;
 import io.tidemark.broker.admission.ReadQueueSimulation.SimulatedServer;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,7 +106,15 @@ class CapacityMeasurementTest {
 
     /** The reads of the outage's last second arrive at once. The refusal of a later read would name no partition. */
     @ParameterizedTest
-    @CsvSource({"300,400,10", "300,600,30", "300,2000,60", "300,2000,120", "1000,1400,10", "1000,1400,30", "1000,2000,60"})
+    @CsvSource({
+        "300,400,10",
+        "300,600,30",
+        "300,2000,60",
+        "300,2000,120",
+        "1000,1400,10",
+        "1000,1400,30",
+        "1000,2000,60"
+    })
     void theEndOfAnOutageRefusesNoLaterRead(int rate, int readsPerSecond, int stallMs) {
         server.readsPerSecond = readsPerSecond;
         server.stallNanos = stallMs * MS;

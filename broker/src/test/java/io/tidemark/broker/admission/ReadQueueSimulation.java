@@ -101,7 +101,11 @@ final class ReadQueueSimulation {
             this.server = server;
             this.outcomes = outcomes;
             ticket = new ReadTicket(
-                    new ReadClass(collectionId, false), new Deadline(nowNanos, 1_000), offerNanos - nowNanos, offerNanos, this::handleState);
+                    new ReadClass(collectionId, false),
+                    new Deadline(nowNanos, 1_000),
+                    offerNanos - nowNanos,
+                    offerNanos,
+                    this::handleState);
         }
 
         void offerRead() {

@@ -292,8 +292,8 @@ class ReadQueueTest {
     }
 
     private List<ReadTicket> offerReads(long collectionId, int readCount) {
-        List<ReadTicket> tickets = Stream.generate(
-                        () -> new ReadTicket(new ReadClass(collectionId, false), new Deadline(0, 1_000), 0, 0, () -> {}))
+        List<ReadTicket> tickets = Stream.generate(() ->
+                        new ReadTicket(new ReadClass(collectionId, false), new Deadline(0, 1_000), 0, 0, () -> {}))
                 .limit(readCount)
                 .toList();
         tickets.forEach(ticket -> queue.offerRead(ticket, 0));

@@ -51,10 +51,8 @@ final class CallFlow {
     /** Orders the flows with equal {@link #virtualNanos}. */
     long sequenceNumber;
 
-    long lastScanNanos;
-
-    /** The time from {@link #lastScanNanos} to the flow's next scan, unless its batch is full. */
-    long scanIntervalNanos;
+    /** The earliest start of the flow's next scan, unless its batch is full. */
+    long nextScanNanos;
 
     private long meanCallNanos;
     private int consecutiveSlowBatchCount;
@@ -62,7 +60,7 @@ final class CallFlow {
 
     CallFlow(Key key, long nowNanos) {
         this.key = key;
-        lastScanNanos = nowNanos;
+        nextScanNanos = nowNanos;
         meanCallNanos = key.isExpensive ? LONG_CALL_NANOS : INITIAL_CALL_NANOS;
     }
 

@@ -33,10 +33,7 @@ final class FairCallQueue {
     private static final long MIN_SCAN_SHARE_NANOS = Duration.ofMillis(3).toNanos();
 
     /** Applies at full CPU pressure. */
-    static final long MAX_SCAN_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
-
-    /** One pass over the codes serves this many searches. Once they are queued, a scan waits only half of its interval. */
-    private static final int FULL_SCAN_CALL_COUNT = 64;
+    static final long MAX_SCAN_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
     /** The interval between scans grows only while searches arrive faster than one in this time. */
     private static final long SCAN_INTERVAL_NANOS_PER_CALL =
@@ -165,7 +162,8 @@ final class FairCallQueue {
             long intervalNanos = Math.min(
                     (batch.calls.size() - 1) * SCAN_INTERVAL_NANOS_PER_CALL,
                     SCAN_INTERVAL_PER_THREAD_TIME * threadNanos);
-            flow.scanIntervalNanos = Math.min(scaleByPressure(0, MAX_SCAN_INTERVAL_NANOS), intervalNanos);
+            flow.nextScanNanos =
+                    batch.startNanos + Math.min(scaleByPressure(0, MAX_SCAN_INTERVAL_NANOS), intervalNanos);
         }
         chargeFlow(flow, threadNanos - batch.expectedNanos);
         retireIdleFlow(flow);
@@ -204,8 +202,7 @@ final class FairCallQueue {
             return 0;
         }
         long threadDelayNanos = hasFreeThread ? 0 : flow.entries.element().enqueueNanos() + QUANTUM_NANOS - nowNanos;
-        long intervalNanos = flow.scanIntervalNanos / (flow.entries.size() < FULL_SCAN_CALL_COUNT ? 1 : 2);
-        long scanDelayNanos = flow.key.sharesScan() ? flow.lastScanNanos + intervalNanos - nowNanos : 0;
+        long scanDelayNanos = flow.key.sharesScan() ? flow.nextScanNanos - nowNanos : 0;
         return Math.max(0, Math.max(threadDelayNanos, scanDelayNanos));
     }
 
@@ -239,8 +236,7 @@ final class FairCallQueue {
                 : 1;
         CallBatch batch = new CallBatch(flow, calls, expiringCalls, threadCount, nowNanos);
         chargeFlow(flow, batch.expectedNanos);
-        flow.lastScanNanos = nowNanos;
-        flow.scanIntervalNanos = scaleByPressure(QUANTUM_NANOS, MAX_SCAN_INTERVAL_NANOS);
+        flow.nextScanNanos = nowNanos + scaleByPressure(QUANTUM_NANOS, MAX_SCAN_INTERVAL_NANOS);
         flow.runningThreadCount += threadCount;
         runningThreadCount += threadCount;
         runningBatches.add(batch);

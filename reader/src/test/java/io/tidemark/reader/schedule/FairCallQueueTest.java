@@ -54,8 +54,7 @@ class FairCallQueueTest {
     void vectorBatchesGrowWithTheLoadAndTheCpuPressure() {
         queue = createQueue(8);
         assertThat(measureBatchSize(200)).isEqualTo(1);
-        assertThat(measureBatchSize(1_000)).isBetween(13, 14);
-        assertThat(measureBatchSize(2_000)).isEqualTo(64);
+        assertThat(measureBatchSize(2_000)).isBetween(39, 41);
         assertThat(measureBatchSize(8_000)).isEqualTo(64);
         assertThat(measureBatchSize(200)).isEqualTo(1);
         queue.setCpuPressure(0);

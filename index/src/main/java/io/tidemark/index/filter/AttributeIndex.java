@@ -27,6 +27,7 @@ public final class AttributeIndex {
     private static final int MAX_OPEN_FIELD_COUNT = 1 << 8;
 
     private final long orderId = FilterCache.allocateOrderId();
+    private final RecentMatches recentMatches = new RecentMatches();
     private final int rowCount;
     private final MemorySegment fields;
     private final KeyDictionary prefixes;
@@ -48,12 +49,19 @@ public final class AttributeIndex {
 
     /** Looks up the filter's values for the collection whose rows are {@code range}. */
     public RowMatches evaluateFilter(RowRange range, CompiledFilter filter, IntFunction<ByteString> rowAttributes) {
-        RowMatches matches = new RowMatches(
-                range.getRowCount() == 0
-                        ? OrMatcher.matchNoRows(range)
-                        : bindCondition(filter.condition(), range, rowAttributes),
-                filter,
-                FilterCache.createKey(orderId, range.startRow(), range.getRowCount(), filter));
+        if (range.getRowCount() == 0) {
+            return new RowMatches(OrMatcher.matchNoRows(range), filter, null);
+        }
+        FilterCache.Key key = FilterCache.createKey(orderId, range.startRow(), range.getRowCount(), filter);
+        if (RecentMatches.isCacheable(range, filter)) {
+            BitmapMatcher cached = recentMatches.findMatches(range, filter);
+            if (cached == null) {
+                RowMatches computed = new RowMatches(bindCondition(filter.condition(), range, rowAttributes), filter, key);
+                cached = recentMatches.putMatches(range, filter, computed.getBits());
+            }
+            return new RowMatches(cached, filter, key);
+        }
+        RowMatches matches = new RowMatches(bindCondition(filter.condition(), range, rowAttributes), filter, key);
         if (range.getRowCount() <= MAX_EAGER_ROW_COUNT) {
             matches.computeBitmap();
         }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,28 @@ class AttributeIndexTest {
                     .as(description)
                     .isEqualTo(expected);
             assertThat(bits.cardinality()).as(description).isEqualTo(expected.length);
+        }
+    }
+
+    @Test
+    void repeatedFiltersGiveTheMatchesOfTheModelInEachSmallCollection() {
+        List<ModelFilter> models =
+                Stream.generate(() -> DATA.createFilter(random, 1)).limit(12).toList();
+        for (int iteration = 0; iteration < 1000; iteration++) {
+            int startRow = 700 * random.nextInt(6);
+            RowRange range = new RowRange(startRow, startRow + 700);
+            ModelFilter model = models.get(random.nextInt(models.size()));
+            CompiledFilter filter = CompiledFilter.compileFilter(model.filter().toBuilder().build());
+
+            RowMatches matches = INDEX.evaluateFilter(range, filter, _ -> ByteString.EMPTY);
+
+            assertThat(matches.listVisibleRows(ROWS, 1, Integer.MAX_VALUE))
+                    .as("iteration " + iteration)
+                    .isEqualTo(streamRows(range).filter(model.predicate()).toArray());
+            if (RecentMatches.isCacheable(range, filter)) {
+                assertThat(INDEX.evaluateFilter(range, filter, _ -> ByteString.EMPTY).getBits())
+                        .isSameAs(matches.getBits());
+            }
         }
     }
 

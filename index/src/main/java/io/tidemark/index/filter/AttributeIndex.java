@@ -56,7 +56,8 @@ public final class AttributeIndex {
         if (RecentMatches.isCacheable(range, filter)) {
             BitmapMatcher cached = recentMatches.findMatches(range, filter);
             if (cached == null) {
-                RowMatches computed = new RowMatches(bindCondition(filter.condition(), range, rowAttributes), filter, key);
+                RowMatches computed =
+                        new RowMatches(bindCondition(filter.condition(), range, rowAttributes), filter, key);
                 cached = recentMatches.putMatches(range, filter, computed.getBits());
             }
             return new RowMatches(cached, filter, key);

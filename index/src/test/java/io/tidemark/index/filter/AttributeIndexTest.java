@@ -85,7 +85,8 @@ class AttributeIndexTest {
             int startRow = 700 * random.nextInt(6);
             RowRange range = new RowRange(startRow, startRow + 700);
             ModelFilter model = models.get(random.nextInt(models.size()));
-            CompiledFilter filter = CompiledFilter.compileFilter(model.filter().toBuilder().build());
+            CompiledFilter filter =
+                    CompiledFilter.compileFilter(model.filter().toBuilder().build());
 
             RowMatches matches = INDEX.evaluateFilter(range, filter, _ -> ByteString.EMPTY);
 
@@ -93,7 +94,8 @@ class AttributeIndexTest {
                     .as("iteration " + iteration)
                     .isEqualTo(streamRows(range).filter(model.predicate()).toArray());
             if (RecentMatches.isCacheable(range, filter)) {
-                assertThat(INDEX.evaluateFilter(range, filter, _ -> ByteString.EMPTY).getBits())
+                assertThat(INDEX.evaluateFilter(range, filter, _ -> ByteString.EMPTY)
+                                .getBits())
                         .isSameAs(matches.getBits());
             }
         }

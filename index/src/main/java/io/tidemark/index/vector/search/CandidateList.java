@@ -14,9 +14,8 @@ final class CandidateList {
 
     private final int expectedCount;
 
-    // The capacity is a multiple of 64.
     private int[] slots = NO_SLOTS;
-    /** Each level minus 128. */
+    /** Each level minus 128. The length is a multiple of 64. */
     private byte[] sums = NO_SUMS;
     /** The result of {@link #selectLevels}. */
     private long[] selectedWords = NO_WORDS;
@@ -40,9 +39,9 @@ final class CandidateList {
     }
 
     private void growArrays(int minCapacity) {
-        int wordCount = Math.ceilDiv(Math.max(minCapacity, Math.max(2 * count, expectedCount)), Long.SIZE);
-        slots = Arrays.copyOf(slots, wordCount * Long.SIZE);
-        sums = Arrays.copyOf(sums, slots.length);
+        slots = Arrays.copyOf(slots, Math.max(minCapacity, Math.max(2 * count, expectedCount)));
+        int wordCount = Math.ceilDiv(slots.length, Long.SIZE);
+        sums = Arrays.copyOf(sums, wordCount * Long.SIZE);
         selectedWords = new long[wordCount];
     }
 

@@ -2,6 +2,7 @@ package io.tidemark.index.vector.search;
 
 import com.google.common.primitives.Floats;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The best scores of a partition's leading rows so far. Further scores never lower any of its results. */
 final class LeadingScores {
@@ -16,6 +17,9 @@ final class LeadingScores {
     private final float[] distinctScores;
 
     private int missingRowCount;
+
+    /** Null if a score has changed since {@link #estimateCollectionScores}. */
+    private SearchRule.@Nullable Scores estimate;
 
     LeadingScores(SearchRule rule) {
         this.rule = rule;
@@ -45,16 +49,26 @@ final class LeadingScores {
         missingRowCount = Math.max(0, missingRowCount - 1);
         if (score > getLast(bestScores)) {
             insertScore(bestScores, score);
+            estimate = null;
         }
         if (score > getLast(distinctScores) && !Floats.contains(distinctScores, score)) {
             insertScore(distinctScores, score);
+            estimate = null;
         }
     }
 
+    /** Returns the same instance until a score changes it. */
     SearchRule.Scores estimateCollectionScores() {
         if (missingRowCount > 0) {
             return UNKNOWN;
         }
+        if (estimate == null) {
+            estimate = computeEstimate();
+        }
+        return estimate;
+    }
+
+    private SearchRule.Scores computeEstimate() {
         double top = bestScores[rule.getPartitionRank(SearchRule.TOP_RANK) - 1];
         double window = bestScores[rule.getPartitionRank(SearchRule.WINDOW_RANK) - 1];
         if (rule.isExtrapolating() && getLast(distinctScores) > 0) {

@@ -44,6 +44,10 @@ final class PartitionSearch implements LevelCollector.RowConsumer {
 
     private int bandScanCount;
 
+    // The input and the result of the last computeRequiredLevel.
+    private SearchRule.@Nullable Scores lastScores;
+    private int lastRequiredLevel;
+
     PartitionSearch(QuerySearch query, SearchRule rule, List<SourceMatches> sources, ScoredLevels scoredRows) {
         this.query = query;
         this.rule = rule;
@@ -87,8 +91,14 @@ final class PartitionSearch implements LevelCollector.RowConsumer {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private int computeRequiredLevel() {
-        return rule.computeMinimumLevel(query.getCode(), leadingScores.estimateCollectionScores());
+        SearchRule.Scores scores = leadingScores.estimateCollectionScores();
+        if (scores != lastScores) {
+            lastScores = scores;
+            lastRequiredLevel = rule.computeMinimumLevel(query.getCode(), scores);
+        }
+        return lastRequiredLevel;
     }
 
     private double getTargetCount() {

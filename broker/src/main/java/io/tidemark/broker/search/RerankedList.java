@@ -1,6 +1,7 @@
 package io.tidemark.broker.search;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.proto.Lane;
@@ -58,8 +59,9 @@ final class RerankedList {
 
     PageRanking rankPage() {
         String collapseField = request.reranking().collapseField();
-        List<RankedHit> hits =
-                collapseField == null ? Lists.transform(rankWindow(), FetchedHit::hit) : collapseHits(collapseField);
+        List<RankedHit> hits = collapseField == null
+                ? Lists.transform(boostHits(rankWindow()), FetchedHit::hit)
+                : collapseHits(collapseField);
         int start = Math.toIntExact(position.offset());
         if (start > 0) {
             position.checkRanking(computeDigest(hits.subList(0, Math.min(start, hits.size()))));
@@ -84,16 +86,23 @@ final class RerankedList {
         return hasher.hash().asLong();
     }
 
-    private List<FetchedHit> rankWindow() {
-        List<RankedHit> hits = request.mode() == SearchMode.HYBRID ? rankHybridWindow() : rankLaneWindow();
-        List<StoredDocument> documents = fetchAttributes(hits, request.reranking());
+    private List<RankedHit> rankWindow() {
+        return request.mode() == SearchMode.HYBRID ? rankHybridWindow() : rankLaneWindow();
+    }
+
+    private List<FetchedHit> fetchHits(List<RankedHit> hits) {
+        return Streams.zip(hits.stream(), fetchAttributes(hits, request.reranking()).stream(), FetchedHit::new)
+                .toList();
+    }
+
+    private List<FetchedHit> boostHits(List<RankedHit> hits) {
         List<FetchedHit> window = new ArrayList<>(hits.size());
-        for (int index = 0; index < hits.size(); index++) {
-            RankedHit hit = hits.get(index);
+        for (FetchedHit fetched : fetchHits(hits)) {
+            RankedHit hit = fetched.hit();
             float score = (float) (hit.score()
-                    * HitAttributes.computeMultiplier(request.reranking().boosts(), documents.get(index)));
+                    * HitAttributes.computeMultiplier(request.reranking().boosts(), fetched.document()));
             window.add(new FetchedHit(
-                    new RankedHit(hit.id(), hit.commitTs(), score, hit.keyword(), hit.vector()), documents.get(index)));
+                    new RankedHit(hit.id(), hit.commitTs(), score, hit.keyword(), hit.vector()), fetched.document()));
         }
         window.sort((left, right) -> Scored.compareRanks(left.hit(), right.hit()));
         return window;
@@ -118,13 +127,19 @@ final class RerankedList {
 
     private List<RankedHit> collapseHits(String field) {
         CollapsedHits collapsed = new CollapsedHits(field);
-        if (request.mode() == SearchMode.HYBRID || !request.reranking().boosts().isEmpty()) {
-            for (FetchedHit fetched : rankWindow()) {
-                collapsed.offerHit(fetched.hit(), fetched.document());
-                if (collapsed.getHits().size() == requiredCount) {
-                    return collapsed.getHits();
-                }
+        if (!request.reranking().boosts().isEmpty()) {
+            offerHits(boostHits(rankWindow()), collapsed);
+        } else if (request.mode() == SearchMode.HYBRID) {
+            // The order is final, so the end of the window is fetched only if its start has too few values.
+            List<RankedHit> window = rankWindow();
+            int split = Math.min(window.size(), FIRST_ROUND_PAGE_COUNT * requiredCount);
+            offerHits(fetchHits(window.subList(0, split)), collapsed);
+            if (collapsed.getHits().size() < requiredCount) {
+                offerHits(fetchHits(window.subList(split, window.size())), collapsed);
             }
+        }
+        if (collapsed.getHits().size() == requiredCount) {
+            return collapsed.getHits();
         }
         int rankOffset = collapsed.getHits().isEmpty()
                 ? 0
@@ -138,6 +153,12 @@ final class RerankedList {
         }
         lanes.forEach(lane -> continueInLane(lane, collapsed, rankOffset));
         return collapsed.getHits();
+    }
+
+    private void offerHits(List<FetchedHit> hits, CollapsedHits collapsed) {
+        for (int index = 0; index < hits.size() && collapsed.getHits().size() < requiredCount; index++) {
+            collapsed.offerHit(hits.get(index).hit(), hits.get(index).document());
+        }
     }
 
     /** Vector readers cannot apply text conditions, so such a lane ends with its window. */

@@ -114,6 +114,7 @@ A fetch took 10 to 13 ms directly and 22 to 27 through the mergers, which is pro
 | Change | Gain by itself |
 |---|---|
 | A root sends a batch as soon as it has two queries for each merger. With equal intervals at both levels, one message that misses its merger's dispatch delays the query by a whole interval. | In simulation, with 8 ms round trips between brokers and 7,000 reads/s a root, the mean fell from 40.5 to 32.1 ms. |
+| A merger hedges a reader after 2.5 times the median of its batch, and at least 25 ms, while half of the retry budget is left. At 11,000 queries/s, roughly 1 of 200 calls had waited for the usual hedge, so most rounds to 200 readers would. | In simulation, where each of 400 readers pauses for 80 ms once in 8 s, p50; p99 fell from 73; 131 to 49; 89 ms. A timer of 5 ms in place of 10 gave 48; 84, and was not taken. |
 | A merger keeps the hits that its share of the partitions is likely to contribute: 25 of 100 with ten mergers. | A root parses and reserves a quarter of the hits (calculated). Merging and sending were 18% of a real broker's samples at 15,000 queries/s. It was not timed; the earlier trial above showed 1%. |
 
 On the main job a broker's profile is flat. Its largest parts are the HTTP response's system calls (9%), the compiler (9%), writing JSON (7%), parsing readers' responses (6%) and

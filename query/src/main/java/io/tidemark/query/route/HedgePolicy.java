@@ -60,6 +60,11 @@ public final class HedgePolicy {
         return credit >= RESULTS_PER_RETRY;
     }
 
+    /** Early hedges leave half of the budget to the queries that have waited for the whole delay. */
+    synchronized boolean hasSpareBudget() {
+        return credit >= MAX_CREDIT / 2;
+    }
+
     /** Returns true if the queries may be sent to another target. Those of a failed target are exempt, because it does no work. */
     synchronized boolean tryRepeatQueries(int queryCount, boolean hasTargetFailed) {
         if (hasTargetFailed) {

@@ -19,6 +19,12 @@ public record ReaderRouter(ReaderPool pool, Scheduler scheduler) implements Rout
 
     private static final int COLD_FAILOVER_TIMEOUT_DIVISOR = 2;
 
+    /** With fewer readers, the median says little and a straggler is rare. */
+    private static final int MIN_STRAGGLER_ROUTE_COUNT = 6;
+
+    private static final double STRAGGLER_DELAY_PER_MEDIAN = 2.5;
+    private static final long MIN_STRAGGLER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
     @Override
     public List<Route> chooseRoutes(BatchScope scope, Predicate<BatchTarget> isAllowed) {
         return new ReplicaChooser(pool, scope, scheduler.readNanos()).chooseRoutes(isAllowed::test);
@@ -34,6 +40,14 @@ public record ReaderRouter(ReaderPool pool, Scheduler scheduler) implements Rout
         return Math.min(pool.getHedgePolicy(lane).getDelayNanos(), timeoutNanos / HEDGE_TIMEOUT_DIVISOR);
     }
 
+    /** Among hundreds of readers one is usually paused, and the other readers' times show that the batch itself is not slow. */
+    @Override
+    public long computeStragglerDelayNanos(int routeCount, long medianNanos) {
+        return routeCount < MIN_STRAGGLER_ROUTE_COUNT
+                ? Long.MAX_VALUE
+                : Math.max(MIN_STRAGGLER_DELAY_NANOS, (long) (STRAGGLER_DELAY_PER_MEDIAN * medianNanos));
+    }
+
     @Override
     public List<Route> chooseHedgeRoutes(
             BatchScope scope,
@@ -47,7 +61,9 @@ public record ReaderRouter(ReaderPool pool, Scheduler scheduler) implements Rout
         if (reader.getSilenceNanos(nowNanos) >= getHedgeDelayNanos(scope.lane(), timeoutNanos)) {
             reader.markSuspected();
         }
-        if (!reader.hasFailed(nowNanos) && !pool.getHedgePolicy(scope.lane()).hasBudget()) {
+        HedgePolicy policy = pool.getHedgePolicy(scope.lane());
+        boolean isEarly = waitNanos < getHedgeDelayNanos(scope.lane(), timeoutNanos);
+        if (!reader.hasFailed(nowNanos) && !(isEarly ? policy.hasSpareBudget() : policy.hasBudget())) {
             return List.of();
         }
         // A cold reader loses to a slow one, and each query costs it many times the CPU.
@@ -61,9 +77,7 @@ public record ReaderRouter(ReaderPool pool, Scheduler scheduler) implements Rout
         if (routes.isEmpty()) {
             return routes;
         }
-        return pool.getHedgePolicy(scope.lane()).tryRepeatQueries(queryCount, reader.hasFailed(nowNanos))
-                ? routes
-                : List.of();
+        return policy.tryRepeatQueries(queryCount, reader.hasFailed(nowNanos)) ? routes : List.of();
     }
 
     @Override

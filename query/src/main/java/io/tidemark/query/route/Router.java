@@ -17,6 +17,11 @@ public interface Router {
     /** Returns the time after which an unanswered batch is first passed to {@link #chooseHedgeRoutes}. */
     long getHedgeDelayNanos(Lane lane, long timeoutNanos);
 
+    /** Returns a time that may replace {@link #getHedgeDelayNanos} once half of a batch's routes have answered in {@code medianNanos}. */
+    default long computeStragglerDelayNanos(int routeCount, long medianNanos) {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns the routes of a copy of a batch that {@code slow} has not answered, or an empty list to keep waiting. */
     List<Route> chooseHedgeRoutes(
             BatchScope scope,

@@ -78,6 +78,9 @@ final class Scatter {
     private final List<List<ReaderResponse>> parts = new ArrayList<>();
     private final BitSet oversizedQueries = new BitSet(0);
     private @Nullable BitSet queriesWithPermit;
+    private int firstRouteCount;
+    private int answeredAttemptCount;
+    private long stragglerDelayNanos = Long.MAX_VALUE;
     private boolean hasRepeats;
     private boolean hasUnflushedResults;
     private boolean hasReportedMissingPartitions;
@@ -110,6 +113,7 @@ final class Scatter {
     void dispatchBatch(Set<BatchTarget> unflushedTargets) {
         runEvent(() -> {
             List<Route> routes = router.chooseRoutes(batch.scope(), _ -> true);
+            firstRouteCount = routes.size();
             for (Route route : routes) {
                 QueryBatch routed = batch.withPartitions(route.partitions());
                 startAttempt(routed, openQueries, route);
@@ -224,6 +228,10 @@ final class Scatter {
                     batch.scope().lane(),
                     nowNanos - attempt.startNanos,
                     result.hasHits() || result.hasCandidates());
+            if (++answeredAttemptCount == Math.ceilDiv(firstRouteCount, 2)) {
+                stragglerDelayNanos = router.computeStragglerDelayNanos(firstRouteCount, nowNanos - startNanos);
+                nextReviewNanos = startNanos + Math.min(nextReviewNanos - startNanos, stragglerDelayNanos);
+            }
         }
     }
 
@@ -328,7 +336,10 @@ final class Scatter {
         long timeoutNanos = latestDeadline.getTimeoutNanos();
         if (attempt.isHedged
                 || attempt.pendingQueries.isEmpty()
-                || waitNanos < router.getHedgeDelayNanos(batch.scope().lane(), timeoutNanos)) {
+                || waitNanos
+                        < Math.min(
+                                stragglerDelayNanos,
+                                router.getHedgeDelayNanos(batch.scope().lane(), timeoutNanos))) {
             return;
         }
         BitSet queries = new BitSet();

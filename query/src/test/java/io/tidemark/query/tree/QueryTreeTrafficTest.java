@@ -8,6 +8,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.common.math.Quantiles;
 import com.google.common.math.Stats;
 import io.tidemark.api.proto.Lane;
 import java.util.Collections;
@@ -156,6 +157,28 @@ class QueryTreeTrafficTest {
                 .mapToDouble(reader -> reader.partitionSearchCount)
                 .sum();
         assertThat(searchCount / readCount / PARTITION_COUNT).isBetween(1.0, 1.1);
+    }
+
+    /** Each reader pauses for 80 ms once in 8 s, so about two of a lane's readers are paused at any time. */
+    @Test
+    void pausedReadersOfAWideRoundAreHedgedEarly() {
+        cluster.listReaders().forEach(reader -> reader.extraDelayNanos = SimulatedClock.toNanos(5));
+        for (int i = 0; i < 100; i++) {
+            SimulatedReader reader = cluster.listReaders().get(i * 37 % (2 * PARTITION_COUNT));
+            reader.setPaused(true);
+            cluster.clock.scheduleEvent(() -> reader.setPaused(false), SimulatedClock.toNanos(80));
+            cluster.runLoad(1_000, 20);
+        }
+        cluster.drainAndCheckIdle();
+
+        var percentiles = Quantiles.percentiles()
+                .indexes(50, 99)
+                .compute(cluster.listBrokers().stream()
+                        .flatMap(root -> root.latenciesMs.stream())
+                        .toList());
+        // A hedge after 50 ms gives 73 and 131.
+        assertThat(percentiles.get(50)).isLessThan(60);
+        assertThat(percentiles.get(99)).isLessThan(110);
     }
 
     @Test

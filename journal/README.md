@@ -112,6 +112,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Stalled HTTP clients](stalled-clients.md)
 - [A node's JVM options](jvm-options.md)
 - [The whole API in one process](dev-mode.md)
+- [Usage, slow queries, and each node's health](usage-and-monitoring.md)
 - [Stopping and starting a node](warm-start.md)
 
 ## Interfaces

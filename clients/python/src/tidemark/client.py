@@ -69,6 +69,9 @@ class Client:
     def get_collection(self, collection: str) -> models.CollectionInfo:
         return cast(models.CollectionInfo, self._transport.execute_call("GET", _format_path(collection)))
 
+    def get_usage(self, collection: str) -> models.CollectionUsage:
+        return cast(models.CollectionUsage, self._transport.execute_call("GET", _format_path(collection) + "/usage"))
+
     def delete_collection(self, collection: str) -> None:
         """Like a write, this is not repeated when its outcome is unknown."""
         path = _format_path(collection)

@@ -247,6 +247,22 @@ class ChangesResponse(TypedDict):
     epoch_id: NotRequired[str]
 
 
+class CollectionUsage(TypedDict):
+    """A collection's size, and the totals of its requests since each broker and reader started."""
+
+    name: str
+    document_count: int
+    stored_bytes: int
+    search_count: int
+    search_seconds: float
+    reader_seconds: float
+    read_count: int
+    write_count: int
+    write_bytes: int
+    error_count: int
+    missing_node_count: int
+
+
 class Pin(TypedDict):
     pin_id: str
     snapshot_ts: int

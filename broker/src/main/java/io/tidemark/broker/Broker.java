@@ -31,6 +31,10 @@ import io.tidemark.broker.search.RoundCounters;
 import io.tidemark.broker.search.SearchService;
 import io.tidemark.broker.snapshot.FreshnessProof;
 import io.tidemark.broker.snapshot.SnapshotSelector;
+import io.tidemark.broker.usage.RequestMeter;
+import io.tidemark.broker.usage.SlowQueryLog;
+import io.tidemark.broker.usage.UsageCollector;
+import io.tidemark.broker.usage.UsageRoutes;
 import io.tidemark.broker.warmup.ClientSearchRate;
 import io.tidemark.broker.warmup.EmptyRecordLog;
 import io.tidemark.broker.warmup.ReadPathWarmUp;
@@ -103,8 +107,14 @@ public final class Broker implements AutoCloseable {
         NodeCredentials credentials = context.getCredentials();
         metrics = new BrokerMetrics(controller, tree, rounds, admission, freshness, credentials);
         log.setStageListener(metrics.getStageListener());
-        ReadOpener opener =
-                new ReadOpener(view, collections, selector, admission, tree, rounds, metrics.getStageListener());
+        ReadOpener opener = new ReadOpener(
+                view,
+                collections,
+                selector,
+                admission,
+                tree,
+                rounds,
+                RequestMeter.traceStages(metrics.getStageListener()));
         SearchService searches =
                 new SearchService(view, opener, freshness, config.settings().snapshotRetention());
         DocumentService documents = new DocumentService(view, opener);
@@ -139,7 +149,15 @@ public final class Broker implements AutoCloseable {
                 warmUp::startRequests,
                 readPathWarmUp::startRequests);
         WriteService writes = new WriteService(view, log, collections, readers, admission);
-        List<Endpoint> routes = new ArrayList<>(listCollectionRoutes(view, collections, writes, searches, documents));
+        context.getUsageCounters().setDropCheck(view::isCollectionDropped);
+        RequestMeter meter = new RequestMeter(
+                view,
+                context.getUsageCounters(),
+                new SlowQueryLog(config.settings().slowQueryThreshold()));
+        List<Endpoint> routes = new ArrayList<>(
+                meter.meterRoutes(listCollectionRoutes(view, collections, writes, searches, documents)));
+        routes.addAll(
+                new UsageRoutes(view, collections, documents, new UsageCollector(context, controller)).listRoutes());
         routes.addAll(new ReindexRoutes(new ReindexStep.Services(controller, collections, writes, documents, opener))
                 .listRoutes());
         routes.addAll(new AdminRoutes(controller, readers, readiness::checkReady).listRoutes());

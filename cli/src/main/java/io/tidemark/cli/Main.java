@@ -39,6 +39,7 @@ public final class Main {
             SearchCommand.class,
             DeleteCommand.class,
             StatusCommand.class,
+            UsageCommand.class,
             WaitHealthyCommand.class,
             PurgeCommand.class,
             DrainCommand.class,

@@ -58,7 +58,7 @@ public final class StatusCommand implements Callable<Integer> {
         return value.path(0).isObject();
     }
 
-    private static void printObjects(PrintWriter output, JsonNode objects) {
+    static void printObjects(PrintWriter output, JsonNode objects) {
         List<String> columns = objects.valueStream()
                 .flatMap(object -> object.propertyNames().stream())
                 .distinct()

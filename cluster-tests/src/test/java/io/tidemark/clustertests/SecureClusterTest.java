@@ -110,6 +110,8 @@ class SecureClusterTest {
             GET    | /v1/collections                  | root read-all read write owner outsider
             POST   | /v1/batch                        | root read-all read write owner outsider
             POST   | /v1/collections/acme-eu/scan     | root read-all read write owner
+            GET    | /v1/usage                        | root monitor read-all read write owner outsider
+            GET    | /v1/collections/acme-eu/usage    | root monitor read-all read write owner
             GET    | /v1/pins                         | root monitor read-all read write owner outsider
             POST   | /v1/pins                         | root read-all read write owner outsider
             GET    | /v1/collections/acme-eu          | root read-all read write owner
@@ -168,6 +170,9 @@ class SecureClusterTest {
     void aListingShowsOnlyTheKeysCollections() {
         assertThat(requireSuccess("read", "GET", "/v1/collections?limit=1", "").toString())
                 .contains("acme-eu", "\"next_after\":null")
+                .doesNotContain("other");
+        assertThat(requireSuccess("read", "GET", "/v1/usage", "").toString())
+                .contains("acme-eu")
                 .doesNotContain("other");
     }
 

@@ -55,6 +55,7 @@ public final class NodeContext implements AutoCloseable {
     private final RpcNamespace namespace = new RpcNamespace(null);
     private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
     private final Map<String, ReconnectBackoff> backoffs = new ConcurrentHashMap<>();
+    private final UsageCounters usageCounters = new UsageCounters();
     private final Server server;
     private volatile @Nullable ClusterId confirmedClusterId;
 
@@ -82,6 +83,7 @@ public final class NodeContext implements AutoCloseable {
                 .permitKeepAliveWithoutCalls(true)
                 .addStreamTracerFactory(InboundProgress.FACTORY);
         setSocketOptions(builder::withChildOption);
+        services.addService(usageCounters);
         this.server = builder.build().start();
         if (credentials != null) {
             checkOwnCertificate();
@@ -90,6 +92,10 @@ public final class NodeContext implements AutoCloseable {
 
     public @Nullable NodeCredentials getCredentials() {
         return credentials;
+    }
+
+    public UsageCounters getUsageCounters() {
+        return usageCounters;
     }
 
     public NodeConfig getConfig() {

@@ -29,6 +29,7 @@ import java.util.regex.Pattern;
  * @param maxDeltaRowCount the delta size at which a partition refuses writes
  * @param minFreeDiskBytes the free space below which a disk is low; 0 to derive it from the disk's size
  * @param indexMemoryBytes each node's budget for the loaded blocks of index files; 0 to derive it from the machine's memory
+ * @param slowQueryThreshold the duration from which a broker logs a read
  * @param backupLocation a backup that repairs may read, or an empty string
  */
 public record Settings(
@@ -47,6 +48,7 @@ public record Settings(
         int maxDeltaRowCount,
         long minFreeDiskBytes,
         long indexMemoryBytes,
+        Duration slowQueryThreshold,
         String backupLocation) {
     /** The log completes a copy of the store that is at most {@code log_retention} less two of these old. */
     public static final Duration STORE_COPY_MARGIN = Duration.ofMinutes(1);
@@ -77,6 +79,7 @@ public record Settings(
             Map.entry("max_delta_row_count", "50000000"),
             Map.entry("min_free_disk_mib", "auto"),
             Map.entry("index_memory_mib", "auto"),
+            Map.entry("slow_query_threshold", "500ms"),
             Map.entry("backup_location", ""));
 
     /** Throws {@link IllegalArgumentException} for an unknown key or a malformed value. */
@@ -104,6 +107,7 @@ public record Settings(
                 getCount(values, "max_delta_row_count"),
                 getBytesOrAuto(values, "min_free_disk_mib"),
                 getBytesOrAuto(values, "index_memory_mib"),
+                getDuration(values, "slow_query_threshold"),
                 getLocation(values, "backup_location"));
     }
 

@@ -16,6 +16,7 @@ import io.tidemark.index.facet.FieldTypeFinder;
 import io.tidemark.index.keyword.KeywordBatch;
 import io.tidemark.index.keyword.KeywordComponent;
 import io.tidemark.index.keyword.SpellingSearch;
+import io.tidemark.index.partition.CollectionSize;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.vector.VectorComponent;
 import io.tidemark.index.vector.VectorQuery;
@@ -82,6 +83,11 @@ public final class CallExecutor {
                         completeCall(
                                 call,
                                 WorkMeter.runRead(call::isAbandoned, () -> readDocuments(call, scope)),
+                                fieldTypes);
+                    } else if (request.getStatistics().getMeasuresSize()) {
+                        completeCall(
+                                call,
+                                WorkMeter.runRead(call::isAbandoned, () -> measureSize(call.getScope(), scope)),
                                 fieldTypes);
                     } else if (request.getStatistics().hasSpelling()) {
                         completeCall(call, countWords(call, scope), fieldTypes);
@@ -166,6 +172,16 @@ public final class CallExecutor {
                                 ? fetchDocuments(call.getScope(), request.getFetch(), scope)
                                         .build()
                                 : scope.scanDocuments(call.getScope(), request.getScan()));
+    }
+
+    private static ReaderResponse.Builder measureSize(BatchScope batch, SnapshotScope scope) {
+        CollectionSize size = batch.partitions().stream()
+                .mapToObj(partition -> scope.getSnapshot(partition, batch).estimateSize(batch.collectionId()))
+                .reduce(CollectionSize.EMPTY, CollectionSize::addSize);
+        return ReaderResponse.newBuilder()
+                .setStatistics(Statistics.newBuilder()
+                        .setDocumentCount(size.documentCount())
+                        .setTotalLength(size.sizeBytes()));
     }
 
     private static ReaderResponse.Builder countWords(Call call, SnapshotScope scope) {

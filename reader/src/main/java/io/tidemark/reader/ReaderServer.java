@@ -3,8 +3,10 @@ package io.tidemark.reader;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
+import io.tidemark.index.work.TaskRunner;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
+import io.tidemark.node.UsageCounters;
 import io.tidemark.platform.BackgroundThreads;
 import io.tidemark.reader.replica.ReplicaSet;
 import io.tidemark.reader.replica.ReplicaSupervisor;
@@ -29,6 +31,8 @@ public final class ReaderServer implements AutoCloseable {
 
     private final ReaderLane lane;
     private final ReplicaSet replicas;
+    private final UsageCounters usage;
+    private final CallExecutor executor;
     private final WorkerPool workers;
     private final SnapshotGate gate;
     private final ReaderRpcService service;
@@ -38,8 +42,11 @@ public final class ReaderServer implements AutoCloseable {
     private volatile boolean isClosed;
 
     private ReaderServer(
-            NodeConfig config, ControllerClient controller, LogClient log, ObjectStore store, int warmUpRoundCount)
+            NodeContext context, ControllerClient controller, LogClient log, ObjectStore store, int warmUpRoundCount)
             throws IOException {
+        NodeConfig config = context.getConfig();
+        usage = context.getUsageCounters();
+        usage.setDropCheck(controller.getView()::isCollectionDropped);
         lane = ReaderLane.fromRoles(config.roles());
         replicas = new ReplicaSet(lane.lane(), config.settings().maxDeltaRowCount());
         supervisor = new ReplicaSupervisor(
@@ -53,10 +60,8 @@ public final class ReaderServer implements AutoCloseable {
                 this::getSearchNanos,
                 this::publishProgress);
 
-        workers = new WorkerPool(
-                Runtime.getRuntime().availableProcessors(),
-                lane.maxBatchSize(),
-                new CallExecutor(lane, replicas::findIndex, controller.getView()::isCollectionDropped)::executeCalls);
+        executor = new CallExecutor(lane, replicas::findIndex, controller.getView()::isCollectionDropped);
+        workers = new WorkerPool(Runtime.getRuntime().availableProcessors(), lane.maxBatchSize(), this::executeCalls);
         gate = new SnapshotGate(replicas::isAwaitingSnapshot, workers::submitCalls);
         service = new ReaderRpcService(this::acceptCalls, replicas::getProgress);
         Path warmUpDirectory = config.dataDirectory().resolve("reader-warm-up");
@@ -80,7 +85,7 @@ public final class ReaderServer implements AutoCloseable {
     static ReaderServer start(
             NodeContext context, ControllerClient controller, LogClient log, ObjectStore store, int warmUpRoundCount)
             throws IOException {
-        ReaderServer server = new ReaderServer(context.getConfig(), controller, log, store, warmUpRoundCount);
+        ReaderServer server = new ReaderServer(context, controller, log, store, warmUpRoundCount);
         controller.addReportContributor(server.replicas::fillReport);
         controller.addReportContributor(server.service::fillReport);
         controller.addReportContributor(server.supervisor::fillReport);
@@ -90,6 +95,17 @@ public final class ReaderServer implements AutoCloseable {
         server.progressThread.start();
         server.warmUpThread.start();
         return server;
+    }
+
+    /** Charges each call of a batch an equal share of the batch's elapsed time. */
+    private void executeCalls(List<Call> calls, TaskRunner threads) {
+        long startNanos = System.nanoTime();
+        executor.executeCalls(calls, threads);
+        long elapsedNanos = System.nanoTime() - startNanos;
+        for (Call call : calls) {
+            usage.addAmount(
+                    call.getScope().collectionId(), UsageCounters.Counter.READER_NANOS, elapsedNanos / calls.size());
+        }
     }
 
     private long getSearchNanos() {

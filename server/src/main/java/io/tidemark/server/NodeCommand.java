@@ -9,6 +9,7 @@ import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
 import io.tidemark.security.NodeCredentials;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -71,6 +73,12 @@ public final class NodeCommand implements Callable<Integer> {
     private int httpPort = 7700;
 
     @Option(
+            names = "--monitor-port",
+            paramLabel = "PORT",
+            description = "Serves this node's /healthz, /readyz and /metrics over HTTP, without a key. Default: none.")
+    private @Nullable Integer monitorPort;
+
+    @Option(
             names = "--partitions",
             paramLabel = "COUNT",
             description = "Read by the controllers when they create the cluster. Default: ${DEFAULT-VALUE}.")
@@ -94,16 +102,20 @@ public final class NodeCommand implements Callable<Integer> {
         NodeConfig config = createConfig();
         NodeCredentials credentials = credentialsOption.loadCredentials();
         // A refused start must not leave a data directory behind.
-        ListenAddress.resolveHost(host, credentials != null);
+        InetAddress address = ListenAddress.resolveHost(host, credentials != null);
         RunningNode.haltOnUncaughtExceptions();
         try (DataDirectory _ = DataDirectory.lockDirectory(config.dataDirectory())) {
             LOG.info(
                     "Starting {} with pid {}",
                     config.name(),
                     ProcessHandle.current().pid());
+            MonitorServer monitor = monitorPort == null ? null : MonitorServer.start(address, monitorPort);
             HeapPreToucher.start();
             HeapTrimmer.start();
             RunningNode node = RunningNode.start(new NodeContext(config, credentials), sharesCores);
+            if (monitor != null) {
+                monitor.setHealthSource(node.observeHealth());
+            }
             LOG.info("{} {} {} at {}", config.name(), RUNNING_MESSAGE, roleNames, config.getAddress());
             node.stopAtNameConflict();
         }
@@ -114,6 +126,9 @@ public final class NodeCommand implements Callable<Integer> {
         Set<Role> roles = roleNames.stream().map(Role::parseWireName).collect(Collectors.toUnmodifiableSet());
         if (roles.containsAll(Set.of(Role.KEYWORD_READER, Role.VECTOR_READER))) {
             throw new IllegalArgumentException("--roles has both reader roles; run one process for each lane");
+        }
+        if (monitorPort != null && (monitorPort < 1 || monitorPort > 65_535)) {
+            throw new IllegalArgumentException("--monitor-port must be from 1 to 65535, but is " + monitorPort);
         }
         if (objectStore.isEmpty() && (RunningNode.isReader(roles) || roles.contains(Role.INDEXER))) {
             throw new IllegalArgumentException("--object-store is required for --roles " + String.join(",", roleNames));

@@ -1,7 +1,9 @@
 package io.tidemark.server;
 
+import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.log.LogClient;
+import io.tidemark.api.proto.NodeReport;
 import io.tidemark.broker.Broker;
 import io.tidemark.controller.ControllerServer;
 import io.tidemark.controller.RemoteControllerClient;
@@ -22,7 +24,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -123,6 +128,27 @@ public final class RunningNode {
 
     public boolean isReady() {
         return broker == null || broker.isReady();
+    }
+
+    /** Returns a source of this node's health, which is null until the next heartbeat. */
+    Supplier<@Nullable NodeHealth> observeHealth() {
+        AtomicLong cutNanos = new AtomicLong(System.nanoTime());
+        controller.addCutListener(_ -> cutNanos.set(System.nanoTime()));
+        // All roles have added their contributors, so this one sees the whole report.
+        AtomicReference<NodeReport> latestReport = new AtomicReference<>();
+        controller.addReportContributor(report -> latestReport.set(report.build()));
+        ClusterView view = controller.getView();
+        return () -> {
+            NodeReport report = latestReport.get();
+            return report == null
+                    ? null
+                    : new NodeHealth(
+                            report,
+                            view.getAssignments(),
+                            view.getLatestCut().getTs(),
+                            System.nanoTime() - cutNanos.get(),
+                            isReady());
+        };
     }
 
     /** Blocks for the life of a node with a unique name. Erasures track caches by name, so none would cover a duplicate's. */

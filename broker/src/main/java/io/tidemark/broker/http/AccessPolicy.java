@@ -24,7 +24,8 @@ record AccessPolicy(Access access, Scope scope) {
         return switch (operation) {
             case "healthz", "readyz", "openapi", "console" -> new AccessPolicy(Access.MONITOR, Scope.PUBLIC);
             case "status", "metrics" -> new AccessPolicy(Access.MONITOR, Scope.CLUSTER);
-            case "list_pins" -> new AccessPolicy(Access.MONITOR, Scope.KEY);
+            case "list_pins", "list_usage" -> new AccessPolicy(Access.MONITOR, Scope.KEY);
+            case "get_usage" -> new AccessPolicy(Access.MONITOR, Scope.COLLECTION);
             case "batch", "list_collections", "create_pin", "renew_pin", "release_pin" ->
                 new AccessPolicy(Access.READ, Scope.KEY);
             case "get_collection", "search", "get", "scan", "changes" ->

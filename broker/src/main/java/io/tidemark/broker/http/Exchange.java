@@ -95,6 +95,10 @@ public record Exchange(
         return OptionalLong.of(HexFormat.fromHexDigitsToLong(values.getFirst()));
     }
 
+    public Exchange withBodySource(Supplier<byte[]> source) {
+        return new Exchange(queryParameters, source, pathParameter, key, arrivalNanos, memory);
+    }
+
     public byte[] readBody() {
         return bodySource.get();
     }

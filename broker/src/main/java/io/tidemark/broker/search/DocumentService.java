@@ -6,6 +6,9 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.api.proto.Statistics;
+import io.tidemark.api.proto.StatisticsRequest;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.snapshot.SnapshotRequest;
@@ -108,6 +111,19 @@ public final class DocumentService {
                 long documentCount =
                         read.computeStatistics(TextFields.ALL_FIELDS).getDocumentCount();
                 return new DocumentCount(read.getCollection(), read.getSnapshotTs(), documentCount);
+            }
+        });
+    }
+
+    /** Returns the result of {@code StatisticsRequest.measures_size}. */
+    public Statistics measureSize(String name, SnapshotRequest snapshot, Deadline deadline) {
+        return opener.retryAfterDrop(name, deadline, () -> {
+            try (SnapshotRead read = opener.openRead(name, snapshot, LANES, /* isExpensive= */ false, deadline)) {
+                ReaderRequest.Builder request = ReaderRequest.newBuilder()
+                        .setStatistics(StatisticsRequest.newBuilder().setMeasuresSize(true));
+                return read.startQuery(Lane.KEYWORD, read.getPartitions(), request)
+                        .awaitResult()
+                        .getStatistics();
             }
         });
     }

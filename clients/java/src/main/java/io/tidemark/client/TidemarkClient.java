@@ -5,6 +5,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -74,6 +75,24 @@ public final class TidemarkClient implements AutoCloseable {
     public CollectionInfo getCollection(String collection) {
         return executeRepeatable("GET", formatPath(collection, ""), null, CollectionInfo.class);
     }
+
+    public CollectionUsage getUsage(String collection) {
+        return executeRepeatable("GET", formatPath(collection, "/usage"), null, CollectionUsage.class);
+    }
+
+    /** Returns the usage of every collection that the key covers, by name. */
+    public List<CollectionUsage> listUsage() {
+        List<CollectionUsage> usages = new ArrayList<>();
+        for (String after = ""; after != null; ) {
+            UsagePage page = executeRepeatable("GET", "/v1/usage?after=" + after, null, UsagePage.class);
+            usages.addAll(page.collections());
+            after = page.nextAfter();
+        }
+        return usages;
+    }
+
+    record UsagePage(
+            List<CollectionUsage> collections, @Nullable String nextAfter) {}
 
     /** Drops a collection. Like a write, it is not repeated when its outcome is unknown. */
     public void deleteCollection(String collection) {

@@ -123,6 +123,8 @@ class OpenApiTest {
         callOperation("changes", "a?after_ts=0&limit=5", "");
         callOperation("list_collections", "?limit=1&after=A", "");
         callOperation("get_collection", "a", "");
+        callOperation("get_usage", "a", "");
+        callOperation("list_usage", "?limit=1&after=A", "");
         callOperation("batch", "", "{'path': '/v1/collections/a/get'}\n{'ids': []}\n");
         String hiddenName = callOperation("create_hidden_collection", "c", "{'partitions': 1, 'origin': 'a test'}")
                 .get("name")

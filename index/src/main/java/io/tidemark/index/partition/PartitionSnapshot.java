@@ -85,6 +85,14 @@ public final class PartitionSnapshot implements AutoCloseable {
         return page.build();
     }
 
+    /** Requires {@code StoredTextComponent}. */
+    public CollectionSize estimateSize(long collectionId) {
+        checkAccess();
+        return largestFirst.stream()
+                .map(source -> CollectionSize.estimateSize(source, collectionId, snapshotTs))
+                .reduce(CollectionSize.EMPTY, CollectionSize::addSize);
+    }
+
     /** Returns null if the key has neither a live row nor a version. */
     private @Nullable StoredDocument readDocument(DocumentKey key, FetchRequest fields) {
         StoredDocument.Builder document = StoredDocument.newBuilder().setId(key.getId());

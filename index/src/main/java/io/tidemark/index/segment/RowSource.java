@@ -116,6 +116,13 @@ public abstract sealed class RowSource permits HeadSource, Segment {
         return getRowTable().getAttributes(row);
     }
 
+    /** Returns the uncompressed size of the row's id, attributes, text and vector. Requires stored text. */
+    public final long measureRowBytes(int row) {
+        return (long) getRows().getId(row).size()
+                + getRowTable().getAttributeSizeBytes(row)
+                + getIndex(StoredTextComponent.INSTANCE).getSizeBytes(row);
+    }
+
     /** Returns the row's {@code commit_ts} as clients see it. */
     public final long getClientCommitTs(int row) {
         long originalCommitTs = CopiedRows.getOriginalCommitTs(getAttributes(row));

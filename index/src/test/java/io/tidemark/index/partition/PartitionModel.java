@@ -44,6 +44,18 @@ final class PartitionModel {
         }
         verifyScan(snapshot, collectionId, snapshotTs, List.copyOf(scanned.values()));
         Map<ByteString, StoredDocument> expected = Maps.filterValues(scanned, document -> !document.getIsDeleted());
+        CollectionSize size = snapshot.estimateSize(collectionId);
+        assertThat(size.documentCount()).isEqualTo(expected.size());
+        // A larger source is sampled.
+        if (log.size() <= 512) {
+            assertThat(size.sizeBytes())
+                    .isEqualTo(expected.values().stream()
+                            .mapToLong(document -> document.getId().size()
+                                    + document.getText().size()
+                                    + document.getAttributes().size()
+                                    + document.getVector().size())
+                            .sum());
+        }
         Set<ByteString> visibleIds = new HashSet<>();
         for (PartitionSources.Source<StoredText> source :
                 snapshot.getSources(StoredTextComponent.INSTANCE).sources()) {

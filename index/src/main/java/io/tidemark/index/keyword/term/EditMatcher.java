@@ -19,7 +19,17 @@ public final class EditMatcher {
 
     /** {@code term} has at most {@link Vocabulary#MAX_TERM_BYTES} bytes. */
     public boolean matchesTerm(BytesRef term) {
-        return matchesPrefixes(codePoints.length, UnicodeUtil.UTF8toUTF32(term, termCodePoints), maxEditCount);
+        return matchesPrefixes(codePoints.length, decodeTerm(term, termCodePoints), maxEditCount);
+    }
+
+    /** Returns the number of code points. An ASCII term skips the general decoder. */
+    static int decodeTerm(BytesRef term, int[] codePoints) {
+        int union = 0;
+        for (int index = 0; index < term.length; index++) {
+            codePoints[index] = term.bytes[term.offset + index];
+            union |= codePoints[index];
+        }
+        return union >= 0 ? term.length : UnicodeUtil.UTF8toUTF32(term, codePoints);
     }
 
     private boolean matchesPrefixes(int wordLength, int termLength, int editCount) {

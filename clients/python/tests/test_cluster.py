@@ -87,6 +87,31 @@ class ClusterTest(unittest.TestCase):
         page = self.client.get_documents("embedded", ["a", "b", "c"], fields=["vector"], min_ts=commit_ts)
         self.assertEqual({row["id"]: row.get("vector") for row in page["documents"]}, {"a": [0, 1], "c": None})
 
+    def test_corrects_boosts_and_collapses_across_pages(self):
+        self.client.create_collection("chunks")
+        upserts = [
+            {"id": f"{article}-{day}", "text": "mfa reset", "attributes": {"article": article, "day": day}}
+            for article in "ab"
+            for day in range(2)
+        ]
+        self.client.write("chunks", upserts=upserts)
+
+        pages = self.client.iterate_pages(
+            "chunks",
+            "2fa rest",
+            mode="keyword",
+            match="all",
+            limit=1,
+            typos=True,
+            synonyms=[["2fa", "mfa"]],
+            boosts=[{"field": "day", "origin": 1, "half_life": 1}],
+            collapse="article",
+        )
+        self.assertEqual(
+            [(page["corrections"], page["hits"][0]["id"]) for page in pages],
+            [({"rest": "reset"}, "a-1"), ({"rest": "reset"}, "b-1")],
+        )
+
     def test_searches_only_the_named_text_fields(self):
         self.client.create_collection("fields", text_fields={"subject": 3, "notes": 1})
         upserts = [

@@ -63,6 +63,7 @@ class ErasureHoldTest extends RepairFixture {
         StoreInventory inventory =
                 new StoreInventory(config, controller, cluster.store, new VerifiedStore(cluster.store, controller));
         GarbageCollector collector = new GarbageCollector(config, controller, cluster.store, inventory);
+        collector.updateCheckpoint();
         collector.start();
         try {
             AWAIT.until(collector.requestOrphanScan(_ -> true)::isDone);

@@ -95,6 +95,12 @@ public final class UnsignedColumn {
     }
 
     private void gatherWords(long[] indexes, long[] words, int count, long wordMask) {
+        // A checked read has so many instructions that few of its misses overlap.
+        int checksum = 0;
+        for (int i = 0; i < count; i++) {
+            checksum += MEMORY.get(ValueLayout.JAVA_BYTE, getAddress(indexes[i]));
+        }
+        Prefetcher.getForThread().keepResult(checksum);
         for (int i = 0; i < count; i++) {
             words[i] = getWord(indexes[i]) & wordMask;
         }

@@ -27,6 +27,7 @@ record ScanTask(SlotRange range, List<CodeScan> scans) {
             }
             try (var _ = ProtectedRead.beginRead()) {
                 range.table().loadCodes(window.getFirstBlock(), blocks);
+                window.prefetchCodes(blocks);
                 groups.forEach((group, members) -> workspace.groupScanner.collectCandidates(window, group, members));
                 scanSeparately(workspace.scanner, window, cursors, LOW_BLOCKS, activeIndexes);
                 scanSeparately(workspace.scanner, window, cursors, ~LOW_BLOCKS, activeIndexes);

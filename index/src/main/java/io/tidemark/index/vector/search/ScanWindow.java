@@ -2,6 +2,7 @@ package io.tidemark.index.vector.search;
 
 import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
 import static io.tidemark.index.vector.kernel.CodeScanKernels.MAX_BLOCK_COUNT;
+import static io.tidemark.index.vector.kernel.CodeScanKernels.SUBSPACE_COUNT;
 
 import io.tidemark.index.vector.kernel.NativeMemory;
 import io.tidemark.index.vector.store.CodeMatrix;
@@ -23,6 +24,11 @@ final class ScanWindow {
     private int firstBlock;
     private int slotCount;
     private long blocks;
+    private long lastSelection;
+
+    /** Stored so that the compiler cannot remove the loads that prefetch. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchChecksum;
 
     ScanWindow(SlotRange range) {
         CodeMatrix codes = range.table().getCodes();
@@ -62,6 +68,24 @@ final class ScanWindow {
 
     int getSlotCount() {
         return slotCount;
+    }
+
+    /** Loads the first chunk of some of {@link #getBlocks} into the cache. A kernel has too many instructions to overlap its misses. */
+    void prefetchCodes(long selection) {
+        // The hardware prefetches a long run of blocks while the kernel runs, which is faster.
+        boolean continuesRun = (selection & lastSelection) == -1L;
+        lastSelection = selection;
+        if (continuesRun) {
+            return;
+        }
+        int checksum = 0;
+        for (long remaining = selection; remaining != 0; remaining &= remaining - 1) {
+            long address = getCodeAddress() + Long.numberOfTrailingZeros(remaining) * blockBytes;
+            for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
+                checksum += NativeMemory.getByte(address + (long) subspace * BLOCK_SLOT_COUNT);
+            }
+        }
+        prefetchChecksum = checksum;
     }
 
     /** Returns the address of {@link #getFirstBlock}. */

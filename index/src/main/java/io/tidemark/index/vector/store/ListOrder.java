@@ -5,6 +5,8 @@ import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
 
 import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.io.NativeIntArray;
+import io.tidemark.index.memory.Prefetcher;
+import io.tidemark.index.vector.kernel.NativeMemory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -147,8 +149,15 @@ public final class ListOrder extends SlotOrder {
         long stride = valueBytes;
         int length = slotCount;
         int mask = -1 >>> (Integer.SIZE - Byte.SIZE * valueBytes);
+        // A checked read has so many instructions that few of its misses overlap.
+        long address = NativeMemory.getAddress(columns) + columnOffset;
+        int checksum = 0;
         for (int i = 0; i < count; i++) {
-            long offset = Objects.checkIndex(values[i] - indexBase, length) * stride;
+            checksum += NativeMemory.getByte(address + Objects.checkIndex(values[i] - indexBase, length) * stride);
+        }
+        Prefetcher.getForThread().keepResult(checksum);
+        for (int i = 0; i < count; i++) {
+            long offset = (values[i] - indexBase) * stride;
             values[i] = valueBase + (memoryReader.readInt(columns, columnOffset + offset) & mask);
         }
     }

@@ -80,6 +80,6 @@ class ReadGroup {
 
     boolean hasRoomForWrite() {
         double share = limit.getCompletedShare();
-        return writeCount < Math.max(MIN_WRITE_LIMIT, WRITES_PER_READ * share * share * limit.getSize());
+        return writeCount < Math.max(MIN_WRITE_LIMIT, WRITES_PER_READ * share * share * limit.getSizeForWrites());
     }
 }

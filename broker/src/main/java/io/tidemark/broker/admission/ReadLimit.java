@@ -22,7 +22,16 @@ final class ReadLimit {
     private static final double SATURATED_TARGET_SHARE = 0.8;
     private static final double OVERLOAD_LATENCY_SECONDS = 0.050;
     private static final double MAX_CONFIRMING_LATENCY_SECONDS = 0.080;
-    private static final double CONFIRMATION_TIMEOUT_SECONDS = 0.5;
+
+    // Between these, the timeout is half of the time for which arrivals have exceeded the capacity: a real overload
+    // leaves
+    // backlogs, such as that of its writes, which delay reads for a while under any limit.
+    private static final double MIN_CONFIRMATION_TIMEOUT_SECONDS = 0.5;
+    private static final double MAX_CONFIRMATION_TIMEOUT_SECONDS = 4;
+
+    /** The share of the capacity that the limit admits while reads are slower than the lower target. It confirms nothing. */
+    private static final double MIN_CAPACITY_SHARE = 0.4;
+
     private static final double COMPLETION_TIME_CONSTANT_SECONDS = 0.25;
     private static final double ARRIVAL_TIME_CONSTANT_SECONDS = 0.1;
     private static final double CAPACITY_TIME_CONSTANT_SECONDS = 30;
@@ -51,6 +60,9 @@ final class ReadLimit {
     /** The lowest {@link #meanLatencySeconds} since arrivals began to exceed the capacity, or since the latest overload began. */
     private double baseLatencySeconds;
 
+    /** The time for which arrivals have exceeded the capacity. */
+    private double excessSeconds;
+
     private boolean isOverloaded;
     private double overloadSeconds;
     private double unconfirmedSeconds;
@@ -69,9 +81,19 @@ final class ReadLimit {
 
     int getSize() {
         if (isOverloaded) {
-            return minSize / 2 + (int) (completionRate * (OVERLOAD_LATENCY_SECONDS + networkSeconds));
+            double floor = MIN_CAPACITY_SHARE * capacity * Math.min(meanLatencySeconds, MIN_NORMAL_LATENCY_SECONDS);
+            return (int) (Math.max(floor, minSize / 2.0 + completionRate * OVERLOAD_LATENCY_SECONDS)
+                    + completionRate * networkSeconds);
         }
         return isSaturated() ? computeNormalSize() : Math.max(minUnsaturatedSize, computeNormalSize());
+    }
+
+    /** Returns the size without the part that slow reads have added, because more writes would make those slower. */
+    int getSizeForWrites() {
+        double count = isOverloaded
+                ? minSize / 2.0 + completionRate * (OVERLOAD_LATENCY_SECONDS + networkSeconds)
+                : minSize + completionRate * MIN_NORMAL_LATENCY_SECONDS + arrivalRate * networkSeconds;
+        return (int) count;
     }
 
     /** Returns the number of reads that can complete in {@code durationNanos}. A limit that still grows admits more than it has. */
@@ -146,13 +168,17 @@ final class ReadLimit {
         updateNanos = nowNanos;
         arrivalRate *= Math.exp(-elapsedSeconds / ARRIVAL_TIME_CONSTANT_SECONDS);
         completionRate *= Math.exp(-elapsedSeconds / COMPLETION_TIME_CONSTANT_SECONDS);
+        excessSeconds = arrivalRate > capacity ? excessSeconds + elapsedSeconds : 0;
         if (!isOverloaded) {
             capacity /= 1 + elapsedSeconds / CAPACITY_TIME_CONSTANT_SECONDS;
             return;
         }
         overloadSeconds += elapsedSeconds;
         unconfirmedSeconds += elapsedSeconds;
-        if (arrivalRate - capacity <= computeCapacityError() || unconfirmedSeconds > CONFIRMATION_TIMEOUT_SECONDS) {
+        double timeoutSeconds = completionRate > capacity
+                ? MIN_CONFIRMATION_TIMEOUT_SECONDS
+                : Math.clamp(excessSeconds / 2, MIN_CONFIRMATION_TIMEOUT_SECONDS, MAX_CONFIRMATION_TIMEOUT_SECONDS);
+        if (arrivalRate - capacity <= computeCapacityError() || unconfirmedSeconds > timeoutSeconds) {
             isOverloaded = false;
             overloadLifetimeSeconds = FIRST_OVERLOAD_LIFETIME_SECONDS;
         } else if (overloadSeconds > overloadLifetimeSeconds) {

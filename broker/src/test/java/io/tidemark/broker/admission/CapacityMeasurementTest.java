@@ -144,6 +144,24 @@ class CapacityMeasurementTest {
         assertThat(lateCount).isLessThan(outcomes.size() / 100);
     }
 
+    /** A high limit admits writes whose backlog delays every read, and a low limit needs seconds to drain it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 100, 150})
+    void aBacklogOfWritesDoesNotEndTheLowLimitOfAnOverload(int initialStallMs) {
+        server.batchOverheadNanos = 5 * MS;
+        server.stallNanos = initialStallMs * MS;
+        for (int timeMs = 0; timeMs < 40_000; timeMs += 10) {
+            simulation.scheduleEvent(timeMs * MS, () -> {
+                long changeNanos = queue.getRunningCount() > 300 ? 3 * MS : -MS;
+                server.stallNanos = Math.clamp(server.stallNanos + changeNanos, 0, 150 * MS);
+            });
+        }
+        List<Outcome> outcomes = addLoad(9_000, 0, 40_000);
+        simulation.runEvents();
+        assertThat(outcomes.stream().filter(outcome -> outcome.isAnswered() && outcome.latencyMs() > 150))
+                .allMatch(outcome -> outcome.arrivalMs() < 20_000);
+    }
+
     private List<Outcome> addLoad(int readsPerSecond, int startMs, int endMs) {
         return simulation.addLoad(queue, server, () -> 1, readsPerSecond, startMs, endMs);
     }

@@ -23,7 +23,7 @@ final class AnonymousMemory {
     private static final int MADV_HUGEPAGE = 14;
     private static final int MADV_NOHUGEPAGE = 15;
     private static final int MADV_POPULATE_WRITE = 23;
-    private static final long HUGE_PAGE_BYTES = 2 << 20;
+    static final long HUGE_PAGE_BYTES = 2 << 20;
 
     private static final MethodHandle MMAP =
             findFunction("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);

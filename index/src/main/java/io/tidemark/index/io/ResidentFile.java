@@ -39,6 +39,7 @@ public final class ResidentFile extends MemoryReader {
     private static final int EXTENT_BYTES = Long.SIZE * BLOCK_BYTES;
     private static final ThreadLocal<byte[]> BUFFERS = ThreadLocal.withInitial(() -> new byte[BUFFER_BYTES]);
     private static final ConcurrentNavigableMap<Long, ResidentFile> BY_ADDRESS = new ConcurrentSkipListMap<>();
+    private static final PagePool SMALL_FILE_POOL = new PagePool();
     private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
     private static final AtomicLongFieldUpdater<ResidentFile> RELEASE_COUNT =
             AtomicLongFieldUpdater.newUpdater(ResidentFile.class, "releaseCount");
@@ -52,6 +53,7 @@ public final class ResidentFile extends MemoryReader {
     /** Whole blocks, without a scope. */
     private final MemorySegment range;
 
+    private final boolean isPooled;
     private final MemorySegment content;
     private final long address;
     private final Extent[] extents;
@@ -67,7 +69,8 @@ public final class ResidentFile extends MemoryReader {
     private volatile long damagedOffset = -1;
 
     @SuppressWarnings("restricted") // The launcher enables native access.
-    private ResidentFile(Path path, PositionalReader reader, BlockChecksums blockChecksums, Arena arena) {
+    private ResidentFile(
+            Path path, PositionalReader reader, BlockChecksums blockChecksums, boolean prefersPool, Arena arena) {
         this.path = path;
         this.reader = reader;
         long blockCount = blockChecksums.values.byteSize() / Integer.BYTES;
@@ -75,7 +78,11 @@ public final class ResidentFile extends MemoryReader {
         extents = new Extent[Math.toIntExact(Math.ceilDiv(blockCount, Long.SIZE))];
         Arrays.setAll(extents, index -> new Extent(this, index));
         activeBlocks = new long[extents.length];
-        range = AnonymousMemory.reserveRange(blockCount << BLOCK_BITS);
+        MemorySegment pooledRange = prefersPool
+                ? SMALL_FILE_POOL.tryAllocateRange(blockCount << BLOCK_BITS, ResidentMemory.computeMaxUnusedBytes())
+                : null;
+        isPooled = pooledRange != null;
+        range = pooledRange != null ? pooledRange : AnonymousMemory.reserveRange(blockCount << BLOCK_BITS);
         address = range.address();
         content = range.reinterpret(blockChecksums.fileSizeBytes, arena, _ -> freeResources());
     }
@@ -85,11 +92,25 @@ public final class ResidentFile extends MemoryReader {
         return openFile(path, PositionalReader.openFile(path), checksums, arena);
     }
 
+    /** As {@link #openFile}, followed by {@link #preloadFile}. A small file then shares huge pages with others. */
+    public static ResidentFile openAndPreloadFile(Path path, BlockChecksums checksums, double budgetShare, Arena arena)
+            throws IOException {
+        boolean prefersPool = ResidentMemory.hasRoom(checksums.fileSizeBytes, budgetShare);
+        ResidentFile file = openFile(path, PositionalReader.openFile(path), checksums, prefersPool, arena);
+        file.preloadFile(budgetShare);
+        return file;
+    }
+
     /** Takes over {@code reader}. */
     static ResidentFile openFile(Path path, PositionalReader reader, BlockChecksums checksums, Arena arena) {
+        return openFile(path, reader, checksums, /* prefersPool= */ false, arena);
+    }
+
+    private static ResidentFile openFile(
+            Path path, PositionalReader reader, BlockChecksums checksums, boolean prefersPool, Arena arena) {
         ResidentFile file;
         try {
-            file = new ResidentFile(path, reader, checksums, arena);
+            file = new ResidentFile(path, reader, checksums, prefersPool, arena);
         } catch (RuntimeException | Error failure) {
             IOUtils.closeWhileHandlingException(reader);
             throw failure;
@@ -104,7 +125,11 @@ public final class ResidentFile extends MemoryReader {
             extent.discardBlocks();
         }
         IOUtils.closeWhileHandlingException(reader);
-        AnonymousMemory.freeRange(range);
+        if (isPooled) {
+            SMALL_FILE_POOL.freeRange(range, ResidentMemory.computeMaxUnusedBytes());
+        } else {
+            AnonymousMemory.freeRange(range);
+        }
     }
 
     /** Compares addresses, because a view can have another scope. */
@@ -135,10 +160,15 @@ public final class ResidentFile extends MemoryReader {
         long blockCount = checksums.byteSize() / Integer.BYTES;
         long sizeBytes = blockCount << BLOCK_BITS;
         if (!ResidentMemory.tryRecordLoad(sizeBytes, budgetShare)) {
+            if (isPooled) {
+                releasePages(0, blockCount);
+            }
             return;
         }
         try {
-            AnonymousMemory.populatePages(range.asSlice(0, sizeBytes));
+            if (!isPooled) {
+                AnonymousMemory.populatePages(range.asSlice(0, sizeBytes));
+            }
             copyFromFile(0, blockCount);
         } catch (RuntimeException | Error failure) {
             releasePages(0, blockCount);

@@ -78,6 +78,11 @@ public final class ResidentMemory {
         return CHECKSUMMED_BYTES.sum();
     }
 
+    /** Returns the most memory that may hold no block. It is a part of the headroom. */
+    static long computeMaxUnusedBytes() {
+        return budgetBytes / HEADROOM_DIVISOR / 2;
+    }
+
     static void recordChecksum(long sizeBytes) {
         CHECKSUMMED_BYTES.add(sizeBytes);
     }
@@ -87,9 +92,18 @@ public final class ResidentMemory {
         LOADED_BYTES.add(sizeBytes);
     }
 
+    /** Returns what {@link #tryRecordLoad} would return now. */
+    static boolean hasRoom(long sizeBytes, double budgetShare) {
+        return RESIDENT_BYTES.get() <= computeLoadLimitBytes(sizeBytes, budgetShare);
+    }
+
+    private static long computeLoadLimitBytes(long sizeBytes, double budgetShare) {
+        return (long) (budgetShare * computeEvictionThresholdBytes()) - sizeBytes;
+    }
+
     /** As {@link #recordLoad}, but returns false if more than {@code budgetShare} of the budget, less its headroom, would be in use. */
     static boolean tryRecordLoad(long sizeBytes, double budgetShare) {
-        long limitBytes = (long) (budgetShare * computeEvictionThresholdBytes()) - sizeBytes;
+        long limitBytes = computeLoadLimitBytes(sizeBytes, budgetShare);
         if (RESIDENT_BYTES.getAndUpdate(bytes -> bytes > limitBytes ? bytes : bytes + sizeBytes) > limitBytes) {
             return false;
         }

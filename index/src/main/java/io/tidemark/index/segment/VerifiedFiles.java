@@ -62,12 +62,10 @@ public final class VerifiedFiles implements AutoCloseable {
         try (Arena scratch = Arena.ofConfined()) {
             BlockChecksums checksums = new BlockChecksums(file.getSizeBytes(), scratch);
             SegmentFiles.verifyRequiredFile(path, file, checksums::addChunk);
-            ResidentFile opened = ResidentFile.openFile(path, checksums, arena);
-            if (isPreloading) {
-                boolean isText = file.getExtension().equals(StoredTextComponent.INSTANCE.getFileExtension());
-                opened.preloadFile(isText ? TEXT_BUDGET_SHARE : 1);
-            }
-            return opened;
+            boolean isText = file.getExtension().equals(StoredTextComponent.INSTANCE.getFileExtension());
+            return isPreloading
+                    ? ResidentFile.openAndPreloadFile(path, checksums, isText ? TEXT_BUDGET_SHARE : 1, arena)
+                    : ResidentFile.openFile(path, checksums, arena);
         } catch (NoSuchFileException | DamagedBlockException failure) {
             throw new CorruptSegmentException(path, "it changed after its verification: " + failure);
         }

@@ -15,8 +15,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -99,6 +101,34 @@ class ResidentFileTest {
                     reader.get();
                 }
             }
+        }
+        assertThat(ResidentMemory.getResidentBytes()).isZero();
+    }
+
+    @Test
+    void filesThatShareHugePagesAreExactDuringEvictionAndAfterTheirRangesAreReused() throws Exception {
+        try (ExecutorService executor = Executors.newCachedThreadPool();
+                Arena lasting = Arena.ofShared()) {
+            ResidentMemory.setBudgetBytes(1L << 30);
+            ResidentFile neighbor = ResidentFile.openAndPreloadFile(path, computeChecksums(lasting), 1, lasting);
+            Set<Long> addresses = new HashSet<>();
+            for (int round = 0; round < 50; round++) {
+                ResidentMemory.setBudgetBytes(1L << 30);
+                try (Arena arena = Arena.ofShared()) {
+                    ResidentFile file = ResidentFile.openAndPreloadFile(path, computeChecksums(arena), 1, arena);
+                    addresses.add(file.getContent().address());
+                    Random random = new Random(round);
+                    Future<?> reader = executor.submit(() -> {
+                        checkRandomReads(file, random, 100);
+                        checkRandomReads(neighbor, random, 100);
+                    });
+                    ResidentMemory.setBudgetBytes((long) (round % 3) * SIZE_BYTES);
+                    ResidentMemory.enforceBudget();
+                    reader.get();
+                }
+            }
+            assertThat(addresses).hasSize(1);
+            checkRandomReads(neighbor, new Random(0), 1000);
         }
         assertThat(ResidentMemory.getResidentBytes()).isZero();
     }

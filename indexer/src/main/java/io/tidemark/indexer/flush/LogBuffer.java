@@ -14,6 +14,9 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.Set;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
@@ -73,8 +76,11 @@ public final class LogBuffer implements LogClient.LogConsumer {
                     .count();
         }
 
-        public boolean hasPatches() {
-            return mutations.stream().anyMatch(mutation -> mutation.operation().getIsPatch());
+        public Set<Long> listCollectionIds(Predicate<Operation> isSelected) {
+            return mutations.stream()
+                    .filter(mutation -> isSelected.test(mutation.operation()))
+                    .map(Mutation::collectionId)
+                    .collect(Collectors.toSet());
         }
 
         /** Ignores dropped collections, whose rows are not written. */

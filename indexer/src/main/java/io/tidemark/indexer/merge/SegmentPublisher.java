@@ -32,6 +32,10 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import io.tidemark.api.cluster.SegmentCollections;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.index.segment.ResolvedMutation;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,10 +68,14 @@ public final class SegmentPublisher {
         int partition = slice.partition();
         List<Segment> olderSources = new ArrayList<>();
         try {
-            // Versions are in the rows file. Only a patch copies a row's text and vector.
-            List<IndexComponent<?>> components = slice.hasPatches() ? SegmentCache.COMPONENTS : List.of();
+            Set<Long> conditionalIds = slice.listCollectionIds(ResolvedMutation::isConditional);
+            Set<Long> patchedIds = slice.listCollectionIds(Operation::getIsPatch);
             for (SegmentInfo info : olderSegments) {
-                olderSources.add(acquireOlderSegment(partition, info, components));
+                if (mayHaveAnyCollection(info, conditionalIds)) {
+                    // Versions are in the rows file. Only a patch copies a row's text and vector.
+                    olderSources.add(acquireOlderSegment(
+                            partition, info, mayHaveAnyCollection(info, patchedIds) ? SegmentCache.COMPONENTS : List.of()));
+                }
             }
             List<SegmentInfo> outputs = cache.readSegments(
                     partition,
@@ -90,6 +98,11 @@ public final class SegmentPublisher {
         } finally {
             olderSources.forEach(Segment::close);
         }
+    }
+
+    private static boolean mayHaveAnyCollection(SegmentInfo segment, Set<Long> collectionIds) {
+        return collectionIds.stream()
+                .anyMatch(id -> !SegmentCollections.hasIds(segment) || SegmentCollections.containsId(segment, id));
     }
 
     private Segment acquireOlderSegment(int partition, SegmentInfo info, List<IndexComponent<?>> components)

@@ -1,5 +1,7 @@
 package io.tidemark.controller.placement;
 
+import io.tidemark.api.proto.PartitionManifest;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -7,8 +9,10 @@ import java.util.OptionalLong;
  * their replicas to the others. See {@code journal/placement-waits-for-readers.md}.
  */
 final class LaneStability {
-    /** A placement on the first reader alone wastes more downloads, the more partitions there are. */
+    /** A placement on the first reader alone wastes more downloads, the more partitions and rows there are. */
     private static final long QUIET_MICROS_PER_PARTITION = 20_000;
+
+    private static final long ROWS_PER_QUIET_MICROSECOND = 10;
     /** In units of the replica timeout. Bounds both a wave of arrivals and the wait for absent readers. */
     private static final int MAX_WAIT_FACTOR = 30;
     /** Fewer readers are replaced at once, whatever their share of the lane. */
@@ -28,8 +32,9 @@ final class LaneStability {
      * @param arrivalMicros when each live reader started or returned, ascending
      * @param expectedCount the number of readers that the lane was planned for
      */
-    void updateState(long[] arrivalMicros, int expectedCount, int partitionCount, long nowMicros) {
-        areReadersArriving = isWaveInProgress(arrivalMicros, partitionCount, nowMicros);
+    void updateState(long[] arrivalMicros, int expectedCount, List<PartitionManifest> manifests, long nowMicros) {
+        long minQuietMicros = manifests.stream().mapToLong(manifest -> QUIET_MICROS_PER_PARTITION + PartitionWeights.countRows(manifest) / ROWS_PER_QUIET_MICROSECOND).sum();
+        areReadersArriving = isWaveInProgress(arrivalMicros, minQuietMicros, nowMicros);
         int absentCount = expectedCount - arrivalMicros.length;
         if (absentCount >= MIN_OUTAGE_READER_COUNT && absentCount > ChainPlanner.MAX_VACANT_FRACTION * expectedCount) {
             outageStartMicros = OptionalLong.of(outageStartMicros.orElse(nowMicros));
@@ -41,7 +46,7 @@ final class LaneStability {
     }
 
     /** A wave ends after a time without arrivals that grows with its duration, up to the replica timeout. */
-    private boolean isWaveInProgress(long[] arrivalMicros, int partitionCount, long nowMicros) {
+    private boolean isWaveInProgress(long[] arrivalMicros, long minQuietMicros, long nowMicros) {
         long startMicros = 0;
         long endMicros = Long.MIN_VALUE;
         for (long micros : arrivalMicros) {
@@ -49,7 +54,7 @@ final class LaneStability {
                 startMicros = micros;
             }
             long quietMicros =
-                    Math.min(replicaTimeoutMicros, QUIET_MICROS_PER_PARTITION * partitionCount + micros - startMicros);
+                    Math.min(replicaTimeoutMicros, minQuietMicros + micros - startMicros);
             endMicros = Math.min(micros + quietMicros, startMicros + MAX_WAIT_FACTOR * replicaTimeoutMicros);
         }
         return nowMicros < endMicros;

@@ -11,6 +11,7 @@ import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.controller.client.ClientProtocol;
 import io.tidemark.controller.proto.Placement;
 import java.time.Duration;
+import io.tidemark.api.proto.PartitionManifest;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -155,14 +156,14 @@ public final class NodeRegistry {
     }
 
     /** Updates and returns the stability of {@code role}. Indexers have nothing to load, so nobody waits for them. */
-    LaneStability assessStability(Role role, int expectedCount, int partitionCount) {
+    LaneStability assessStability(Role role, int expectedCount, List<PartitionManifest> manifests) {
         LaneStability stability = stabilityByRole.computeIfAbsent(role, _ -> new LaneStability(replicaTimeoutMicros));
         if (role != Role.INDEXER) {
             long[] arrivalMicros = streamLiveNodes(role)
                     .mapToLong(node -> node.arrivalMicros)
                     .sorted()
                     .toArray();
-            stability.updateState(arrivalMicros, expectedCount, partitionCount, monotonicMicros.getAsLong());
+            stability.updateState(arrivalMicros, expectedCount, manifests, monotonicMicros.getAsLong());
         }
         return stability;
     }

@@ -13,11 +13,13 @@ final class PartitionWeights {
 
     private PartitionWeights() {}
 
+    static long countRows(PartitionManifest manifest) {
+        return manifest.getSegmentsList().stream().mapToLong(SegmentInfo::getRowCount).sum();
+    }
+
     static double[] computeWeights(List<PartitionManifest> manifests, double[] callsPerSecond) {
         double[] rowCounts = manifests.stream()
-                .mapToDouble(manifest -> manifest.getSegmentsList().stream()
-                        .mapToLong(SegmentInfo::getRowCount)
-                        .sum())
+                .mapToDouble(PartitionWeights::countRows)
                 .toArray();
         double meanRowCount = Arrays.stream(rowCounts).average().orElse(0);
         double meanCallsPerSecond = Arrays.stream(callsPerSecond).average().orElse(0);

@@ -5,6 +5,7 @@ import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.controller.proto.Chain;
 import io.tidemark.controller.proto.Placement;
+import io.tidemark.api.proto.PartitionManifest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -61,7 +62,7 @@ final class ReplicaLayout {
     }
 
     ReplicaLayout(
-            Placement current, Role role, double[] weights, Collection<String> drainingNodes, NodeRegistry registry) {
+            Placement current, Role role, List<PartitionManifest> manifests, double[] weights, Collection<String> drainingNodes, NodeRegistry registry) {
         this.role = role;
         this.weights = weights;
         this.registry = registry;
@@ -81,7 +82,7 @@ final class ReplicaLayout {
                 current.getChainsOrDefault(role.getWireName(), Chain.getDefaultInstance()).getRunsList().stream()
                         .filter(run -> !drainingNodes.contains(run.getNodeName()))
                         .count();
-        stability = registry.assessStability(role, (int) expectedCount, weights.length);
+        stability = registry.assessStability(role, (int) expectedCount, manifests);
         if (hostsByName.isEmpty() && stability.areReadersArriving()) {
             // The readers of a new cluster get their first replicas together.
             return;

@@ -5,6 +5,7 @@
 1. What does each role cost with TLS, S3 and a real network, at 15,000 to 25,000 queries/s and at 50,000 changes/s? One machine carries neither rate.
    Forty readers on 20 partitions each get the calls of one of 400. With 200 partitions, the same machines have the whole write path.
 2. Do 400 readers hold 150 ms at those rates, and through faults?
+3. Do the 40 readers pass 15,000 queries/s after the changes to the read limit and to the roots' batches? Only then is the second question worth 400.
 
 ## Runs
 

@@ -10,6 +10,7 @@ a download that a later placement cancels.
 
 - **A wave of arrivals** ends after a quiet time of 20 ms for each partition plus the wave's duration so far, at most `replica_timeout`.
   That starts at 160 ms for 8 partitions and at 4 s for 200. A lane gets its first placement when its wave has ended.
+  That first wave's quiet time has another second for each 10M rows. Without it, the first of four readers downloaded all four partitions of 15M, and filled 23 of its 24 GB.
 - **An outage** begins when at least 4 readers and over an eighth of the chain's are absent. It ends when enough readers are alive and
   their wave has ended, or after 30 replica timeouts. Meanwhile the chain stays, and a dead replica is replaced only if its partition
   has no other and no wave is in progress. Readers are caches, so the wait risks availability and no data.

@@ -33,7 +33,9 @@ final class LaneStability {
      * @param expectedCount the number of readers that the lane was planned for
      */
     void updateState(long[] arrivalMicros, int expectedCount, List<PartitionManifest> manifests, long nowMicros) {
-        long minQuietMicros = manifests.stream().mapToLong(manifest -> QUIET_MICROS_PER_PARTITION + PartitionWeights.countRows(manifest) / ROWS_PER_QUIET_MICROSECOND).sum();
+        // A lane that has a plan may lack redundancy meanwhile, so only a new one waits for its rows.
+        long rowCount = expectedCount == 0 ? manifests.stream().mapToLong(PartitionWeights::countRows).sum() : 0;
+        long minQuietMicros = QUIET_MICROS_PER_PARTITION * manifests.size() + rowCount / ROWS_PER_QUIET_MICROSECOND;
         areReadersArriving = isWaveInProgress(arrivalMicros, minQuietMicros, nowMicros);
         int absentCount = expectedCount - arrivalMicros.length;
         if (absentCount >= MIN_OUTAGE_READER_COUNT && absentCount > ChainPlanner.MAX_VACANT_FRACTION * expectedCount) {

@@ -3,6 +3,7 @@ package io.tidemark.controller.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,18 @@ class MassPlacementTest {
         lane.runUntilStable();
 
         assertThat(lane.downloadCount).isLessThan(REPLICA_COUNT + SimulatedLane.PARTITION_COUNT / 2);
+    }
+
+    @Test
+    void firstReaderOfLargePartitionsWaitsForTheOthers() {
+        Arrays.fill(lane.rowCounts, 15_000_000);
+        lane.addReader("reader-0", 0);
+        runSeconds(8);
+
+        IntStream.range(1, READER_COUNT).forEach(index -> lane.addReader("reader-" + index, index % 2));
+        lane.runUntilStable();
+
+        assertThat(lane.peakHostReplicaCount).isEqualTo(2);
     }
 
     @Test

@@ -140,6 +140,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Scaling to 400 readers](scaling.md)
 - [Runs of earlier releases on 8 to 400 readers](scaling-of-0.3.0.md)
 - [400 readers at the target's rate](full-rate.md)
+- [3 billion documents on 400 readers](full-corpus.md)
 - [The three failures at scale](three-failures.md)
 - [The new lanes and read queue are slower at 1M documents](small-cluster-regression.md)
 - [What the fixes of 0.5.0 cost together](cost-of-0.5.0.md)

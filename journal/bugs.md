@@ -282,6 +282,8 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [store_outage_blocks_other_roles](bugs/store-outage-blocks-other-roles.md) | `OperatorCommandsTest` |
 | [striped_permits_refuse_other_collection](bugs/striped-permits-refuse-other-collection.md) | `LargeRequestParserTest` |
 | [temporary_file_read_as_upload_id](bugs/temporary-file-read-as-upload-id.md) | `S3ObjectStoreTest` |
+| [patch_downloads_other_collections](bugs/patch-downloads-other-collections.md) | `UnreadableObjectTest` |
+| [load_ends_at_cluster_start](bugs/load-ends-at-cluster-start.md) | `BulkLoadsTest` |
 | [touched_cache_refuses_later_searches](bugs/touched-cache-refuses-searches.md) | `OpenFileDamageTest` |
 | [truncated_open_file_returns_500](bugs/truncated-open-file-returns-500.md) | `DamagedMappingTest` |
 | [two_stalled_indexers_block_third](bugs/two-stalled-indexers-block-third.md) | `PlacementPlannerTest` |

@@ -135,7 +135,8 @@ public final class BulkLoads {
     private static TidemarkException createEndedFailure() {
         return new TidemarkException(
                 ErrorCode.COLLECTION_NOT_FOUND,
-                "The load has ended: a worker failed, all were silent for a minute, or the collection was dropped; start it again");
+                "The load has ended: a worker failed, all were silent for a minute, the collection was dropped,"
+                        + " or an indexer with another --object-store or S3 endpoint moved the store; start it again");
     }
 
     /** Only one worker's shuffle of an input counts, so another with different rows would be omitted silently. */

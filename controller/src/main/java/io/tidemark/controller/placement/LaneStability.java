@@ -34,7 +34,9 @@ final class LaneStability {
      */
     void updateState(long[] arrivalMicros, int expectedCount, List<PartitionManifest> manifests, long nowMicros) {
         // A lane that has a plan may lack redundancy meanwhile, so only a new one waits for its rows.
-        long rowCount = expectedCount == 0 ? manifests.stream().mapToLong(PartitionWeights::countRows).sum() : 0;
+        long rowCount = expectedCount == 0
+                ? manifests.stream().mapToLong(PartitionWeights::countRows).sum()
+                : 0;
         long minQuietMicros = QUIET_MICROS_PER_PARTITION * manifests.size() + rowCount / ROWS_PER_QUIET_MICROSECOND;
         areReadersArriving = isWaveInProgress(arrivalMicros, minQuietMicros, nowMicros);
         int absentCount = expectedCount - arrivalMicros.length;
@@ -55,8 +57,7 @@ final class LaneStability {
             if (micros >= endMicros) {
                 startMicros = micros;
             }
-            long quietMicros =
-                    Math.min(replicaTimeoutMicros, minQuietMicros + micros - startMicros);
+            long quietMicros = Math.min(replicaTimeoutMicros, minQuietMicros + micros - startMicros);
             endMicros = Math.min(micros + quietMicros, startMicros + MAX_WAIT_FACTOR * replicaTimeoutMicros);
         }
         return nowMicros < endMicros;

@@ -14,13 +14,14 @@ final class PartitionWeights {
     private PartitionWeights() {}
 
     static long countRows(PartitionManifest manifest) {
-        return manifest.getSegmentsList().stream().mapToLong(SegmentInfo::getRowCount).sum();
+        return manifest.getSegmentsList().stream()
+                .mapToLong(SegmentInfo::getRowCount)
+                .sum();
     }
 
     static double[] computeWeights(List<PartitionManifest> manifests, double[] callsPerSecond) {
-        double[] rowCounts = manifests.stream()
-                .mapToDouble(PartitionWeights::countRows)
-                .toArray();
+        double[] rowCounts =
+                manifests.stream().mapToDouble(PartitionWeights::countRows).toArray();
         double meanRowCount = Arrays.stream(rowCounts).average().orElse(0);
         double meanCallsPerSecond = Arrays.stream(callsPerSecond).average().orElse(0);
         double[] weights = new double[rowCounts.length];

@@ -44,7 +44,8 @@ public final class PlacementPlanner {
                         ? topology.getKeywordReplicaCount()
                         : topology.getVectorReplicaCount();
             }
-            ReplicaLayout layout = new ReplicaLayout(current, role, manifests, weights, topology.getDrainingNodesList(), registry);
+            ReplicaLayout layout =
+                    new ReplicaLayout(current, role, manifests, weights, topology.getDrainingNodesList(), registry);
             Chain.Builder chain = role == Role.INDEXER
                     ? Chain.newBuilder()
                     : ChainPlanner.planChain(

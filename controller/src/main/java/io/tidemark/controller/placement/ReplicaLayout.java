@@ -3,9 +3,9 @@ package io.tidemark.controller.placement;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.controller.proto.Chain;
 import io.tidemark.controller.proto.Placement;
-import io.tidemark.api.proto.PartitionManifest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -62,7 +62,12 @@ final class ReplicaLayout {
     }
 
     ReplicaLayout(
-            Placement current, Role role, List<PartitionManifest> manifests, double[] weights, Collection<String> drainingNodes, NodeRegistry registry) {
+            Placement current,
+            Role role,
+            List<PartitionManifest> manifests,
+            double[] weights,
+            Collection<String> drainingNodes,
+            NodeRegistry registry) {
         this.role = role;
         this.weights = weights;
         this.registry = registry;

@@ -15,6 +15,7 @@ import io.tidemark.api.proto.LoadPhase;
 import io.tidemark.api.proto.LoadStatus;
 import io.tidemark.api.proto.LoadTaskReport;
 import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.api.proto.PublishCollection;
 import io.tidemark.api.proto.UpdateLoad;
 import io.tidemark.controller.proto.CommandId;
@@ -66,6 +67,19 @@ class BulkLoadsTest {
                 .isEqualTo("tickets");
         assertThat(submitUpdate(createUpdate(3, 1).setAbortsLoad(true)).getPhase())
                 .isEqualTo(LoadPhase.LOAD_PUBLISHED);
+    }
+
+    @Test
+    void aMoveOfTheStoreEndsTheLoadAndSaysSo() {
+        ObjectStoreBinding.Builder binding = ObjectStoreBinding.newBuilder().setId(1);
+        var _ = submitCommand(Command.newBuilder().setBindObjectStore(binding));
+        assertThat(submitUpdate(createUpdate(1, 0)).getOwnedIndexesList()).containsExactly(0);
+
+        var _ = submitCommand(
+                Command.newBuilder().setBindObjectStore(binding.setId(2).setReplacedId(1)));
+
+        Reply reply = submitCommand(Command.newBuilder().setUpdateLoad(createUpdate(1, 0)));
+        assertThat(reply.getFailure().getMessage()).contains("moved the store");
     }
 
     @Test

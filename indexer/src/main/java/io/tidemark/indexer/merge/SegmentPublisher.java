@@ -4,13 +4,16 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.migration.LegacySegments;
 import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.ResolvedMutation;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.Segment;
 import io.tidemark.index.segment.SegmentDecoder;
@@ -33,9 +36,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.tidemark.api.cluster.SegmentCollections;
-import io.tidemark.api.proto.Operation;
-import io.tidemark.index.segment.ResolvedMutation;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,7 +74,9 @@ public final class SegmentPublisher {
                 if (mayHaveAnyCollection(info, conditionalIds)) {
                     // Versions are in the rows file. Only a patch copies a row's text and vector.
                     olderSources.add(acquireOlderSegment(
-                            partition, info, mayHaveAnyCollection(info, patchedIds) ? SegmentCache.COMPONENTS : List.of()));
+                            partition,
+                            info,
+                            mayHaveAnyCollection(info, patchedIds) ? SegmentCache.COMPONENTS : List.of()));
                 }
             }
             List<SegmentInfo> outputs = cache.readSegments(

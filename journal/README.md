@@ -64,6 +64,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Keyword lane: rows in length order, without term vectors](length-order.md)
 - [Keyword lane: batches, bit planes, and a flat profile](keyword-batches-and-tiles.md)
 - [Keyword lane: bounds for groups of 8 rows](keyword-group-bounds.md)
+- [Keyword lane: a sample for the threshold, columns in bytes, and shared huge pages](keyword-sample-and-pages.md)
 - [Queries of 8,192 distinct tokens](long-queries.md)
 - [One wide round for the keyword lane](one-wide-round.md)
 - [A random seed for the keyword dictionaries' hash](term-hash-seed.md)

@@ -35,7 +35,7 @@ public final class DevCommand implements Callable<Integer> {
     private static final Map<String, String> FIXED_SETTINGS =
             Map.of("replica_count", "1", "initial_log_node_count", "1");
     private static final Map<String, String> DEFAULT_SETTINGS =
-            Map.of("log_shard_count", "1", "index_memory_mib", "96");
+            Map.of("log_shard_count", "1", "index_memory_mib", "64");
 
     @Option(
             names = "--data-directory",
@@ -75,6 +75,7 @@ public final class DevCommand implements Callable<Integer> {
                             Set.of(Role.CONTROLLER, Role.LOG, Role.INDEXER, Role.KEYWORD_READER, Role.BROKER)),
                     createConfig(layout, settings, VECTOR_NODE_NAME, Set.of(Role.VECTOR_READER)));
             layout.saveLayout();
+            OldGenerationLimiter.start();
             List<RunningNode> nodes = startNodes(configs);
             URI url = URI.create("http://" + HOST + ":" + port);
             waitUntilReady(nodes);

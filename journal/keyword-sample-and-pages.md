@@ -6,7 +6,12 @@ Keyword readers took 2,135 core-µs a query on `real-text`, 998 on `whole-corpus
 `-XX:UseAVX=2`). We wanted half of each. The goodput of `real-text` was 0.76 of release 0.3.0's, and we suspected this lane.
 
 **The goal is missed.** The changes below, each timed against the code before it, add up to about 7% of the search on `real-text`, 5% on `whole-corpus` and 11% on
-200 partitions. `tenants` was not timed. **No gain was shown in a whole cluster:** the two runs had load averages of 45 and 58 on 32 vCPUs.
+200 partitions. `tenants` was not timed.
+
+**Whole clusters cannot confirm gains of this size here,** at load averages of 45 to 93 on 32 vCPUs. Before the shared pages, two runs of `real-text` at 1,200 queries/s gave keyword
+readers 2,019 and 1,671 core-µs, against 2,135 to 2,533 in three earlier runs. The second had other changes too, and passed every gate. The first failed the latency gate, and
+its reference lacked the analyzer's new revision. With the shared pages, one overloaded run on 200 partitions at 500 queries/s gave 5,389, against 4,499 before, and no wrong answer.
+It included the snapshot reuse below.
 
 ## Method
 

@@ -37,10 +37,10 @@ def is_running(pid):
 
 
 class Cluster:
-    def __init__(self, launcher, directory):
+    def __init__(self, launcher, directory, is_dev=False):
         self.directory = directory
         self.object_store = directory / "objects"
-        arguments = ["cluster", "up", "--data-directory", directory, "--port", "0"]
+        arguments = [*(["dev"] if is_dev else ["cluster", "up"]), "--data-directory", directory, "--port", "0"]
         arguments += ["--partitions", str(INITIAL_PARTITION_COUNT)]
         arguments += [argument for setting in SETTINGS for argument in ("--set", setting)]
         with (directory.parent / f"{directory.name}.log").open("a") as log:
@@ -69,8 +69,13 @@ class Cluster:
 
     def start_node(self, name):
         node = self.nodes[name]
-        with (self.directory / "logs" / f"{name}.restarted.log").open("a") as log:
-            node["pid"] = subprocess.Popen(node["command"], stdout=log, stderr=log).pid
+        with (self.directory.parent / f"{name}.restarted.log").open("a") as log:
+            node["process"] = subprocess.Popen(node["command"], stdout=log, stderr=log)
+        node["pid"] = node["process"].pid
+
+    def get_exit_status(self, name):
+        """Returns None for a node that `cluster up` started."""
+        return self.nodes[name]["process"].poll() if "process" in self.nodes[name] else None
 
     def list_exited_nodes(self):
         return [name for name, node in self.nodes.items() if not is_running(node["pid"])]

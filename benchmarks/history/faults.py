@@ -17,6 +17,8 @@ class FaultInjector:
     def choose_fault(self):
         """Returns a kind and node names. It is separate from the injection, which must start without delay."""
         names = list(self.cluster.nodes)
+        if len(names) == 1:
+            return self.generator.choice(["kill_all", "kill_all", "pause", "restart"]), names
         kind = self.generator.choice(NODE_FAULTS * 2 + ["kill_role", "kill_role", "kill_all", "object", "object"])
         if kind == "kill_all":
             return kind, names
@@ -69,7 +71,7 @@ class FaultInjector:
     def wait_for_recovery(self):
         def has_recovered():
             for name in self.cluster.list_exited_nodes():
-                self.recorder.report_violation("P8", f"Node {name} exited by itself")
+                self.recorder.report_violation("P8", f"{name} exited with status {self.cluster.get_exit_status(name)}")
                 self.cluster.start_node(name)
                 time.sleep(10)
             time.sleep(0.3)

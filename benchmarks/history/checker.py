@@ -82,6 +82,9 @@ class HistoryChecker:
         }
         for event in self.events["write"]:
             self.run_check(self.check_write, event)
+        for event in self.events["command"]:
+            for change in event.get("changes", []):
+                self.commits[event["collection"]].append((change["commit_ts"], change))
         for load in self.events["load"]:
             if generations := self.generations[name := load["collection"]]:
                 self.models[name] = CollectionModel()
@@ -281,12 +284,23 @@ class HistoryChecker:
         if expected and not is_hybrid:
             self.recalls.append(len({hit[0] for hit in actual} & {hit[0] for hit in expected}) / len(expected))
 
+    def check_delete_command(self, event):
+        index = self.get_index(event["collection"])
+        matches = index.evaluate_filter(event["filter"])
+        for delete in (delete for change in event["changes"] for delete in change["deletes"]):
+            self.counts["deletes by filter"] += 1
+            require(matches[index.indexes[delete["id"], delete["if_commit_ts"]]], "delete", f"{delete} did not match")
+        remaining_rows = matches & index.select_live_rows(event["start_ts"]) & index.select_live_rows(event["end_ts"])
+        require(event["exit_status"] != 0 or not remaining_rows.any(), "delete", "Unchanged matches remain")
+
     def check_command(self, event):
         name, arguments = event["arguments"][0], event["arguments"]
         self.counts[f"{name} with exit status {event.get('exit_status')}"] += 1
         if "action" in event:
             self.counts[f"reindex: {event['action']} in {event['phase']}"] += 1
         require("\tat " not in event.get("output", ""), "errors", f"{name} printed a stack trace")
+        if "changes" in event:
+            self.check_delete_command(event)
         if "backup_ts" in event:
             require(
                 event["backup_ts"] >= self.get_acknowledged_ts(event["start"]), "backup", "It lacks acknowledged writes"
@@ -329,6 +343,8 @@ class HistoryChecker:
         for event in self.events["command"]:
             self.run_check(self.check_command, event)
         self.counts.update(f"faults: {event['fault']}" for event in self.events["fault"])
+        for name in COLLECTIONS:
+            self.counts.update(self.models[name].condition_counts)
         self.counts["switches"] = sum(len(self.generations[name]) - 1 for name in COLLECTIONS)
         for event in self.events["status"]:
             self.counts.update({name: event["cluster"][name] for name in ("merge_count", "partition_count")})

@@ -30,7 +30,7 @@ class Clients:
         for document_id in sorted({self.choose_id(generator) for _ in range(operation_count)}):
             version = {"version": max(0, write_id // 50 + generator.randint(-4, 2))}
             observed_ts = self.observed_commit_ts.get((collection, document_id))
-            condition = {"if_commit_ts": observed_ts} if observed_ts and "c" in corpus.FEATURES else {}
+            condition = {"if_commit_ts": observed_ts} if observed_ts else {}
             match generator.randrange(10):
                 case 0 | 1 | 2:
                     request["upserts"].append(corpus.generate_document(generator, collection, document_id))
@@ -94,6 +94,20 @@ class Clients:
         for event in self.recorder.record_batch(items):
             self.observe_response(event)
 
+    def send_search_burst(self, generator):
+        """Sends default searches of one collection at once, so that the readers rank them together."""
+        collection = generator.choice(COLLECTIONS)
+        requests = [corpus.generate_search(generator, collection) for _ in range(80)]
+        names = ("query", "vector", "filter", "phrases", "exclusions")
+        defaults = {"mode": "hybrid", "limit": 10, "exact": False, "timeout_ms": 5000}
+        self.recorder.record_batch(
+            [
+                ("search", collection, defaults | {name: request[name] for name in names if name in request})
+                for request in requests
+                if request["mode"] != "keyword"
+            ]
+        )
+
     def send_get(self, generator):
         request = self.generate_get(generator)
         self.observe_response(self.recorder.record_request("get", generator.choice(COLLECTIONS), request))
@@ -155,6 +169,7 @@ class Clients:
             *[(0.2, self.page_through_search)] * 4,
             *[(0.1, self.send_get)] * 2,
             (0.7, self.send_batch),
+            (4, self.send_search_burst),
             (1, lambda generator: self.recorder.record_request("describe", generator.choice(COLLECTIONS), None)),
             (self.document_count / 500, lambda generator: self.scan_collection(generator.choice(COLLECTIONS))),
             *[(0.1, lambda _, name=name: self.follow_changes(name)) for name in COLLECTIONS],

@@ -125,7 +125,7 @@ class Operator:
         )
 
     def run_set_partitions(self):
-        count = self.partition_count + self.generator.randint(1, 3)
+        count = self.partition_count + self.generator.choice([1, 2, 3, 20])
         command = self.disturb_command(*self.start_command("set-partitions", count), max_delay_s=2)
         self.injector.wait_for_recovery()
         self.partition_count = self.cluster.get_status()["partition_count"]
@@ -165,6 +165,22 @@ class Operator:
         event["description"] = self.recorder.record_until_success("describe", collection, None)["response"]
         if backup:
             self.recover_backup(self.finish_command(*backup), collection)
+
+    def run_delete(self):
+        """The feed supplies the command's writes, which have no marker."""
+        collection = self.generator.choice(COLLECTIONS)
+        condition = {"field": "thread", "in": self.generator.sample(range(300), 10)}
+        after_ts = self.recorder.record_until_success("describe", collection, None)["response"]["snapshot_ts"]
+        started = self.start_command("delete", "--collection", collection, "--filter", json.dumps(condition))
+        command = self.disturb_command(*started, max_delay_s=3)
+        # The last write of a command that failed can commit until its deadline.
+        time.sleep(12 if command["exit_status"] else 0)
+        end_ts = self.recorder.record_until_success("describe", collection, None)["response"]["snapshot_ts"]
+        command.update(collection=collection, filter=condition, start_ts=after_ts, end_ts=end_ts, changes=[])
+        while after_ts < end_ts:
+            page = self.recorder.record_until_success("changes", collection, {"after_ts": after_ts})["response"]
+            command["changes"] += [{"patches": []} | change for change in page["changes"] if not change["upserts"]]
+            after_ts = page["through_ts"]
 
     def run_fault(self):
         if self.has_faults:

@@ -61,9 +61,10 @@ def generate_search(generator, collection):
 
     mode = generator.choice(["hybrid", "hybrid", "keyword", "keyword", "vector"])
     words = choose_words(generator, generator.choice([1, 2, 2, 3, 3, 5, 12]))
-    request = {"mode": mode, "limit": generator.choice([1, 10, 10, 10, 40])}
+    request = {"mode": mode, "limit": generator.choice([1, 10, 10, 10, 10, 40])}
     if has_option(0.4):
-        request["filter"] = generate_filter(generator)
+        # Readers cache the matches of repeated filters.
+        request["filter"] = generate_filter(random.Random(generator.randrange(6)) if has_option(0.6) else generator)
     if mode != "keyword":
         request["exact"] = has_option(0.6)
         if collection in VECTOR_DIMENSIONS:
@@ -103,6 +104,3 @@ def generate_search(generator, collection):
     if mode != "keyword" and ("boosts" in request or "collapse" in request):
         request["exact"] = True
     return request | {"query": " ".join(words)}
-
-
-FEATURES = __import__("os").environ.get("FEATURES", "")

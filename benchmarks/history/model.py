@@ -1,5 +1,6 @@
 """Every state that each id of one collection has had, from a replay of the committed writes."""
 
+import collections
 from dataclasses import dataclass
 
 NEVER = 1 << 62
@@ -26,6 +27,7 @@ class Row:
 class CollectionModel:
     def __init__(self):
         self.rows_by_id = {}
+        self.condition_counts = collections.Counter()
 
     def find_row(self, document_id, timestamp):
         return next((row for row in reversed(self.rows_by_id.get(document_id, ())) if row.begin_ts <= timestamp), None)
@@ -47,8 +49,12 @@ class CollectionModel:
         return self.rows_by_id[document_id][-1].version if document_id in self.rows_by_id else None
 
     def satisfies_condition(self, operation):
+        if "if_commit_ts" not in operation:
+            return True
         row = self.find_document(operation["id"], NEVER)
-        return "if_commit_ts" not in operation or (row is not None and row.begin_ts == operation["if_commit_ts"])
+        is_satisfied = row is not None and row.begin_ts == operation["if_commit_ts"]
+        self.condition_counts[f"conditions that {'held' if is_satisfied else 'failed'}"] += 1
+        return is_satisfied
 
     def apply_upsert(self, upsert, timestamp):
         recorded = self.get_version(upsert["id"])

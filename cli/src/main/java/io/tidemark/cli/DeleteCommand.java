@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code tidemark delete}. Each delete has the {@code commit_ts} of the version that matched as its condition. */
@@ -72,6 +73,7 @@ public final class DeleteCommand implements Callable<Integer> {
             if (isDryRun) {
                 SearchResponse response = client.search(
                         collection, search.withMinTs(latestTs).withLimit(1).withCount(true));
+                checkUnknownFields(response);
                 output.println(response.matchCount() + " documents match at snapshot_ts " + response.snapshotTs());
                 return 0;
             }
@@ -91,6 +93,7 @@ public final class DeleteCommand implements Callable<Integer> {
             long previousDeletedCount = deletedCount;
             try {
                 for (SearchResponse page : client.searchPages(collection, search.withMinTs(latestTs))) {
+                    checkUnknownFields(page);
                     deleteHits(client, page.hits());
                 }
                 return;
@@ -108,6 +111,21 @@ public final class DeleteCommand implements Callable<Integer> {
                 keptCount = 0;
             }
         }
+    }
+
+    /** Under {@code not} or {@code "exists": false}, a misspelled field matches every document. */
+    private void checkUnknownFields(SearchResponse response) {
+        // This command's own deletes can remove the last document with a field.
+        if (deletedCount > 0) {
+            return;
+        }
+        if (!response.hits().isEmpty() && !response.unknownFields().isEmpty()) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "No document has the attributes " + response.unknownFields()
+                            + " of --filter, so nothing was deleted; correct or remove their conditions");
+        }
+        TerminalOutput.printUnknownFields(spec.commandLine().getErr(), response.unknownFields());
     }
 
     private void deleteHits(TidemarkClient client, List<Hit> hits) {

@@ -173,6 +173,24 @@ class ConditionalWriteTest {
                 .containsOnlyKeys("t-0", "t-1");
     }
 
+    @Test
+    void deleteByFilterDeletesNothingForAMisspelledField() {
+        client.createCollection("misspelled");
+        client.write("misspelled", WriteRequest.ofUpserts(List.of(new Document("a", "", Map.of("status", "open")))));
+        URI broker = cluster.getBrokers().getFirst();
+        String condition = "{\"field\": \"staus\", \"eq\": \"open\"}";
+
+        CommandResult negated = CommandResult.runCommand(
+                broker, "delete", "--collection=misspelled", "--filter={\"not\": " + condition + "}");
+        CommandResult plain =
+                CommandResult.runCommand(broker, "delete", "--collection=misspelled", "--filter=" + condition);
+
+        assertThat(client.getCollection("misspelled").documentCount()).isEqualTo(1);
+        assertThat(negated.errors()).contains("[staus]", "nothing was deleted");
+        assertThat(plain.requireSuccess()).startsWith("Deleted 0 documents");
+        assertThat(plain.errors()).contains("no document has the attribute 'staus'");
+    }
+
     private static void forwardRequest(HttpExchange exchange, byte[] body) throws IOException {
         HttpRequest request = HttpRequest.newBuilder(
                         cluster.getBrokers().getFirst().resolve(exchange.getRequestURI()))

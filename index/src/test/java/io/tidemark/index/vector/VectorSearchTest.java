@@ -84,6 +84,35 @@ class VectorSearchTest {
     }
 
     @Test
+    void exactSearchWithCachedNormsEqualsNaiveScorer() {
+        Random random = new Random(21);
+        List<TestDocument> rows = IntStream.range(0, 3000)
+                .mapToObj(number -> new TestDocument(
+                        1,
+                        number,
+                        createVector(random, number == 700 ? 100_000 : 1 + number % 60),
+                        0,
+                        1,
+                        Long.MAX_VALUE))
+                .toList();
+        List<PartitionSources<VectorIndex>> layout = buildLayout(rows, 0.7, 1);
+        for (int tokenCount = 1; tokenCount < 40; tokenCount++) {
+            byte[] vector = createVector(random, tokenCount);
+            VectorQuery query =
+                    new VectorQuery(layout, 1, 1, createRequest(vector, 50).build());
+
+            assertThat(Searches.search(query))
+                    .isEqualTo(rankHits(
+                            rows.stream()
+                                    .map(row -> new Hit(
+                                            TestDocument.formatId(row.number()),
+                                            computeCosine(vector, row.vector()),
+                                            1)),
+                            query));
+        }
+    }
+
+    @Test
     void candidateIdsSelectFromTheExactRanking() {
         Random random = new Random(12);
         for (int trial = 0; trial < 20; trial++) {

@@ -4,6 +4,8 @@ import io.tidemark.index.io.ProtectedRead;
 import io.tidemark.index.vector.code.VectorSpace;
 import io.tidemark.index.vector.kernel.DotProductKernels;
 import io.tidemark.index.vector.kernel.NativeMemory;
+import io.tidemark.index.vector.kernel.SelectionKernels;
+import io.tidemark.index.vector.store.NormCache;
 import io.tidemark.index.vector.store.VectorTable;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +15,19 @@ final class ExactScorer {
     /** Products of float32 values are exact in float64, so each sum of n errs by at most n * 2^-53 of the norms' product. */
     private static final double MAX_SCORE_ERROR = 1e-12;
 
-    /** The dot product of two embeddings has at most 21 bits, so its square fits a long with this many more. */
-    private static final int FRACTION_BITS = 16;
+    /** Covers the rounding of a score, and that of three float32 operations. */
+    private static final double SQUARED_SCORE_TOLERANCE = 1e-6;
+
+    /** Fewer consecutive records are candidates that happen to be adjacent, and must not allocate a {@link NormCache}. */
+    private static final int MIN_CACHED_NORM_COUNT = 16;
 
     private final double[] components;
     private final double squaredNorm;
     /** An embedding's even components, then its odd ones; null for a client vector. */
     private final short @Nullable [] embedding;
+
+    /** Null for a client vector, and for an embedding whose products can exceed 16 bits. */
+    private final short @Nullable [] shortWeights;
 
     ExactScorer(VectorSpace space, double[] components) {
         this.components = components;
@@ -28,6 +36,7 @@ final class ExactScorer {
         for (int i = 0; embedding != null && i < components.length; i++) {
             embedding[i / 2 + i % 2 * DotProductKernels.PAIR_COUNT] = (short) components[i];
         }
+        shortWeights = embedding == null ? null : DotProductKernels.createShortWeights(embedding);
     }
 
     double getSquaredNorm() {
@@ -43,7 +52,8 @@ final class ExactScorer {
         long recordBytes = table.getSpace().getRecordBytes();
         table.getOrder().findRecords(buffer.rows, buffer.count, buffer.indexes);
         try (var _ = ProtectedRead.beginRead()) {
-            if (areConsecutive(buffer.indexes, buffer.count)) {
+            boolean isConsecutive = areConsecutive(buffer.indexes, buffer.count);
+            if (isConsecutive) {
                 // The hardware prefetches these records while the kernel runs.
                 table.loadRecordRange(buffer.indexes[0], buffer.count);
             } else {
@@ -52,8 +62,10 @@ final class ExactScorer {
                         prefetchRecords(address, recordBytes, table.getSlotCount(), buffer.indexes, buffer.count);
             }
             if (embedding != null) {
-                DotProductKernels.computeEmbeddingProducts(
-                        address, buffer.indexes, buffer.count, embedding, buffer.dots, buffer.squaredNorms);
+                NormCache norms = isConsecutive && shortWeights != null && buffer.count >= MIN_CACHED_NORM_COUNT
+                        ? table.getNormCache()
+                        : null;
+                computeProducts(address, embedding, norms, buffer);
                 if (minimumScore > 0) {
                     removeLowProducts(minimumScore, buffer);
                 }
@@ -76,22 +88,34 @@ final class ExactScorer {
         return true;
     }
 
-    /** Removes nearly all rows below the positive {@code minimumScore}, without a square root, a division or a branch. */
-    private void removeLowProducts(float minimumScore, RowBuffer buffer) {
-        // A lower cosine cannot round to minimumScore.
-        double cosine = Math.nextDown(minimumScore);
-        long factor = (long) (cosine * cosine * squaredNorm * (1 << FRACTION_BITS));
-        int keptCount = 0;
-        for (int i = 0; i < buffer.count; i++) {
-            long dot = buffer.dots[i] & ~(buffer.dots[i] >> 31);
-            buffer.indexes[keptCount] = i;
-            keptCount += (int) ((factor * buffer.squaredNorms[i] - ((dot * dot) << FRACTION_BITS)) >>> 63);
+    /** @param norms null unless the buffer's records are consecutive and the query has short products */
+    private void computeProducts(long address, short[] query, @Nullable NormCache norms, RowBuffer buffer) {
+        int firstIndex = buffer.indexes[0];
+        if (norms != null && shortWeights != null && norms.readNorms(firstIndex, buffer.count, buffer.squaredNorms)) {
+            DotProductKernels.computeShortProducts(
+                    address + (long) firstIndex * query.length, buffer.count, shortWeights, buffer.dots);
+            return;
         }
-        for (int i = 0; i < keptCount; i++) {
-            int index = buffer.indexes[i];
-            buffer.moveRow(index, i);
-            buffer.dots[i] = buffer.dots[index];
-            buffer.squaredNorms[i] = buffer.squaredNorms[index];
+        DotProductKernels.computeEmbeddingProducts(
+                address, buffer.indexes, buffer.count, query, buffer.dots, buffer.squaredNorms);
+        if (norms != null) {
+            norms.writeNorms(firstIndex, buffer.count, buffer.squaredNorms);
+        }
+    }
+
+    /** Removes nearly all rows below the positive {@code minimumScore}, without a square root or a division. */
+    private void removeLowProducts(float minimumScore, RowBuffer buffer) {
+        float factor = (float) ((1 - SQUARED_SCORE_TOLERANCE) * minimumScore * minimumScore * squaredNorm);
+        int keptCount = 0;
+        for (int start = 0; start < buffer.count; start += Long.SIZE) {
+            long kept = SelectionKernels.selectProducts(buffer.dots, buffer.squaredNorms, start, factor)
+                    & (-1L >>> -Math.min(Long.SIZE, buffer.count - start));
+            for (; kept != 0; kept &= kept - 1, keptCount++) {
+                int index = start + Long.numberOfTrailingZeros(kept);
+                buffer.moveRow(index, keptCount);
+                buffer.dots[keptCount] = buffer.dots[index];
+                buffer.squaredNorms[keptCount] = buffer.squaredNorms[index];
+            }
         }
         buffer.count = keptCount;
     }

@@ -20,6 +20,8 @@ public final class VectorTable {
     /** In row order, each record's list plus 1, or 0 until it is computed. A race only repeats the computation. */
     private volatile char @Nullable [] cachedLists;
 
+    private volatile @Nullable NormCache normCache;
+
     VectorTable(VectorSpace space, MemorySegment records, CodeMatrix codes, SlotOrder order) {
         this.space = space;
         this.records = records.asSlice(0, (long) order.getPositionCount() * space.getRecordBytes());
@@ -47,6 +49,16 @@ public final class VectorTable {
 
     public int getSlotCount() {
         return order.getPositionCount();
+    }
+
+    /** Allocates the cache at the first call. */
+    public NormCache getNormCache() {
+        NormCache cache = normCache;
+        if (cache == null) {
+            cache = new NormCache(getSlotCount());
+            normCache = cache;
+        }
+        return cache;
     }
 
     /** Replaces each row in {@code values[0, count)} with its list. Few collections use lists, so only list order stores them. */

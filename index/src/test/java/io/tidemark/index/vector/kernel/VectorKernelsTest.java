@@ -11,6 +11,7 @@ import io.tidemark.index.KernelTestBase;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +57,49 @@ public class VectorKernelsTest extends KernelTestBase {
             }
             assertThat(dots).containsExactly(expectedDot);
             assertThat(squaredNorms).containsExactly(expectedSquaredNorm);
+        }
+    }
+
+    @Test
+    void computesShortProductsUpToTheLimitOfTheQuery() {
+        for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+            boolean isExtreme = trial % 2 == 0;
+            byte[] vectors = drawBytes(2 * DIMENSION_COUNT, -127, isExtreme ? -127 : 127);
+            short[] query = new short[DIMENSION_COUNT];
+            for (int unit = 0; unit < DotProductKernels.MAX_SHORT_QUERY_SUM; unit++) {
+                int index = drawInteger(0, 2 + trial % (DIMENSION_COUNT - 2));
+                query[index] += (short) ((isExtreme ? trial / 2 : index) % 2 == 0 ? 1 : -1);
+            }
+            int[] expected = new int[2];
+            for (int i = 0; i < vectors.length; i++) {
+                expected[i / DIMENSION_COUNT] +=
+                        vectors[i] * query[i % 2 * DotProductKernels.PAIR_COUNT + i % DIMENSION_COUNT / 2];
+            }
+            int[] dots = new int[2];
+
+            DotProductKernels.computeShortProducts(
+                    copyToAddress(vectors),
+                    2,
+                    Objects.requireNonNull(DotProductKernels.createShortWeights(query)),
+                    dots);
+
+            assertThat(dots).isEqualTo(expected);
+            query[DIMENSION_COUNT - 1] += (short) (query[DIMENSION_COUNT - 1] < 0 ? -1 : 1);
+            assertThat(DotProductKernels.createShortWeights(query)).isNull();
+        }
+    }
+
+    @Test
+    void selectsProductsAboveAFactorOfTheirNorms() {
+        for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+            int maximum = trial % 2 == 0 ? 2 : DIMENSION_COUNT * 127 * 127;
+            int[] dots = drawIntegers(2 * Long.SIZE, -maximum, maximum);
+            int[] squaredNorms = drawIntegers(2 * Long.SIZE, 0, maximum);
+            float factor = drawInteger(0, maximum);
+
+            assertThat(SelectionKernels.selectProducts(dots, squaredNorms, Long.SIZE, factor))
+                    .isEqualTo(createBitmap(
+                            dots.length, i -> (float) dots[i] * Math.abs(dots[i]) > factor * squaredNorms[i])[1]);
         }
     }
 

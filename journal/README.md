@@ -80,6 +80,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Vector codes for every CPU](vector-codes.md)
 - [A vector rule for the collection's top hits](vector-rule.md)
 - [Vector scans with a query in each lane](query-lanes.md)
+- [The vector reader's remaining costs](vector-costs.md)
 - [Filters whose cost follows the candidates](attribute-index.md)
 - [Checking filter types](field-types.md)
 - [Sorting every attribute type](sort-order.md)

@@ -36,7 +36,8 @@ Core-µs a search in process, for the generated mix of queries and filters: medi
 | | 64 | 2,112 (1,807-2,612) | 1,887 (1,480-2,890) | 0.92 |
 
 The machine's speed varied by a factor of two between rows. **Most of the gain on 200 partitions comes from lower recall**: the lowest class has 0.997 at 10 and 0.974 at 100 on real text,
-instead of 1.000 and 0.990, and 0.999 and 0.975 on generated text, instead of 1.000 and 0.992. On two partitions the hits were identical in all but a few turns.
+instead of 1.000 and 0.990, and 0.999 and 0.975 on generated text, instead of 1.000 and 0.992. At rank 1,000 the recall on generated text falls from 0.905 to 0.809.
+The recall of 100M and 3B documents on 200 partitions, where the scores usually require more than 40 rows, was not measured again. On two partitions the hits were identical in all but a few turns.
 
 In one run of a whole cluster, `real-text` at 1,200 queries/s took 1,607 core-µs in the vector readers instead of 1,765, with a recall of 0.986 and 0.942. The host was too busy for a usable run of the final code on the other rows.
 

@@ -316,10 +316,11 @@ class LimitsTest {
         String query = String.join("", createList(Limits.MAX_QUERY_TOKEN_COUNT, token -> padNumber(token, 31) + " "));
         writeDocuments(20, 20, id -> Map.of("id", "d" + id, "text", query));
 
+        // Each number but 0 also has a variant without its leading zeros.
         assertThat(sendRead("search", Map.of("query", query, "match", "all", "highlight", true, "explain", true))
                         .at("/hits/9/keyword/terms")
                         .size())
-                .isEqualTo(Limits.MAX_QUERY_TOKEN_COUNT);
+                .isEqualTo(2 * Limits.MAX_QUERY_TOKEN_COUNT - 1);
     }
 
     @Test

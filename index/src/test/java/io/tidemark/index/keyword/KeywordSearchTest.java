@@ -295,7 +295,7 @@ class KeywordSearchTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1024, Limits.MAX_QUERY_TOKEN_COUNT})
+    @ValueSource(ints = {1024, Limits.MAX_QUERY_TOKEN_COUNT, 2 * Limits.MAX_QUERY_TOKEN_COUNT})
     void supportsLongQueriesAndEmptyTexts(int termCount) throws IOException {
         List<String> terms =
                 IntStream.range(0, termCount).mapToObj(term -> "t" + term).toList();
@@ -304,6 +304,21 @@ class KeywordSearchTest {
                 row -> String.join(" ", row % 100 == 1 ? terms : terms.subList(row % 7 * row / 3, 3 * row)),
                 List.of(terms));
         assertExactInHeadAndSegment(300, row -> "", List.of(terms, List.of()));
+    }
+
+    /** A query has up to as many variants as words, which is more terms than one sum can hold. */
+    @ParameterizedTest
+    @ValueSource(ints = {12_288, 12_289, 14_302, 2 * Limits.MAX_QUERY_TOKEN_COUNT})
+    void findsRowsWithAnyOneTermOfTheLongestQueries(int termCount) throws IOException {
+        List<String> terms =
+                IntStream.range(0, termCount).mapToObj(term -> "t" + term).toList();
+        String allTerms = String.join(" ", terms) + " ";
+        for (int rowCount : List.of(120, 1_000)) {
+            assertExactInHeadAndSegment(
+                    rowCount,
+                    row -> row < 3 ? allTerms.repeat(row) : row % 3 == 0 ? "other" : terms.get(row * 131 % termCount),
+                    List.of(terms));
+        }
     }
 
     private static void assertExactInHeadAndSegment(int rowCount, IntFunction<String> texts, List<List<String>> queries)

@@ -25,6 +25,9 @@ final class RangePlan {
 
     private static final int MAX_SUM = 32_700 - MAX_CARRY;
 
+    /** Each added term rounds a sum up by at most 2, which must leave a part of {@link #MAX_SUM} to the weights. */
+    private static final int MAX_ADDED_TERM_COUNT = 12_288;
+
     /** This many columns share a byte for each row. */
     static final int COLUMN_GROUP_SIZE = 8;
     /** The units into which their highest sum is divided. Each column rounds up by at most one. */
@@ -81,6 +84,9 @@ final class RangePlan {
     int addedCost;
     /** An upper bound of the sums. */
     int maxSum;
+
+    /** Whether a term stays open only for {@link #MAX_ADDED_TERM_COUNT}, so that a row with a sum of 0 can be a hit. */
+    boolean isTruncated;
 
     /** The result of {@link #listLookupTerms}. */
     final int[] lookupTerms;
@@ -149,7 +155,7 @@ final class RangePlan {
     }
 
     /**
-     * Chooses the tiers. Without {@code candidateCount}, they include the <i>essential</i> ones: a row that has none of
+     * Chooses the tiers. Without {@code candidateCount} and {@link #isTruncated}, they include the <i>essential</i> ones: a row that has none of
      * those misses {@code minBound}.
      *
      * @param candidateCount the number of candidates if the caller supplies them, or else -1
@@ -167,6 +173,8 @@ final class RangePlan {
         lookupTermCount = -1;
         columnCount = 0;
         columnScore = 0;
+        isTruncated = false;
+        int addedTermCount = 0;
         tiers = tierOrder.getTiers(postings, range);
         for (int tier : tiers) {
             int term = TierOrder.getTerm(tier);
@@ -189,6 +197,10 @@ final class RangePlan {
                             > SUFFICIENT_POSTING_COST
                                     * countSufficientPostings(
                                             postings, range, missingScore / scorePerSum, candidateCount)) {
+                break;
+            }
+            if (states[term] == OPEN && ++addedTermCount > MAX_ADDED_TERM_COUNT) {
+                isTruncated = true;
                 break;
             }
             addTier(termPostings, range, tier, cost);
@@ -221,8 +233,9 @@ final class RangePlan {
         // An unsaturated gain of a list is at most its frequency, which bounds the sum of a row that is shorter than a
         // long query.
         double maxTotal = Math.min(total, maxIdf * range.maxLength() + saturatedTotal);
-        int rounding = 2 * presentCount + (maxTotal < total ? range.maxLength() : 0);
-        scale = Math.max((MAX_SUM - 2 * presentCount) / total, (MAX_SUM - rounding) / maxTotal);
+        int termRounding = 2 * Math.min(presentCount, MAX_ADDED_TERM_COUNT);
+        int rounding = termRounding + (maxTotal < total ? range.maxLength() : 0);
+        scale = Math.max((MAX_SUM - termRounding) / total, (MAX_SUM - rounding) / maxTotal);
 
         inverseScale = 1 / scale;
     }

@@ -46,11 +46,13 @@ final class RangeScanner {
             return;
         }
         plan.chooseTiers(postings, range, minBound, maskRowCount);
-        boolean isSparse = plan.denseCount == 0 && plan.addedCost <= range.rowCount() / ROWS_PER_SPARSE_POSTING;
+        boolean isSparse = !plan.isTruncated
+                && plan.denseCount == 0
+                && plan.addedCost <= range.rowCount() / ROWS_PER_SPARSE_POSTING;
 
         if (!isSparse) {
 
-            scanAllRows(block, range, listsMask ? 0 : 1);
+            scanAllRows(block, range, listsMask || plan.isTruncated ? 0 : 1);
         } else if (listsMask) {
             scanMaskRows(block, range, adder.decodeLists(postings, range), maskRowCount);
         } else {

@@ -73,6 +73,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Tokenization in linear time, with the same tokens](linear-tokenization.md)
 - [Prefixes of stemmed words are checked against the text](stemmed-prefixes.md)
 - [Text fields: tagged terms, and views derived on first use](text-fields.md)
+- [Typos, synonyms, boosts and collapse](relevance-options.md)
 
 ## Vector lane and filters
 

@@ -96,7 +96,7 @@ collections, and made a repeated `PUT` fail after an upgrade.
 | Emoji | Words. Normalization drops joiners and presentation selectors, so a family is its members. | Variants, which `"match": "all"` would not require. |
 | Plus addresses | `+` connects, and stays in the joined form. | Dropping it makes `c++-client` equal `c-client`. |
 
-Tokens grow by 0.1% on banking77, 0.4% on medquad, 0.6% on xquad and 2.0% on hadoop-bugs.
+Tokens grow by 0.1% on banking77, 0.4% on medquad, 0.6% on xquad and 2.0% on hadoop-bugs. The `real-text` workload has 0.6% more tokens, and its queries have 0.04% more postings.
 
 The first version examined the first eight bytes of every word for `v2` and `INV0004711`, which made ASCII words about 15% slower. Now only a word that
 ends in a digit is examined, and the early return also takes words before `, ` and `. `. Thread CPU ns a byte, with both versions alternating in one

@@ -50,6 +50,14 @@ class ReadGroup {
         return nowNanos - lastRefusalNanos < SHEDDING_NANOS;
     }
 
+    /** @param networkNanos the time that a read spends in the network */
+    void recordArrival(long networkNanos, boolean isShedding, long nowNanos) {
+        limit.recordArrival(networkNanos, nowNanos);
+        if (!isShedding) {
+            limit.recordNoShedding();
+        }
+    }
+
     void addWaitingRead(ReadTicket ticket, long nowNanos) {
         waitingCount++;
         if (!ticket.hasWaitedForOutage && backlogCount++ == 0) {

@@ -63,6 +63,12 @@ final class ReadLimit {
     /** The time for which arrivals have exceeded the capacity. */
     private double excessSeconds;
 
+    /**
+     * Whether an overload has been confirmed since the shedding began. The base latency then cannot rise, because the bursts of
+     * a higher limit would raise {@link #capacity} above the arrival rate, and so hide the overload.
+     */
+    private boolean isBaseLatencyConfirmed;
+
     private boolean isOverloaded;
     private double overloadSeconds;
     private double unconfirmedSeconds;
@@ -124,11 +130,13 @@ final class ReadLimit {
         completionRate += 1 / COMPLETION_TIME_CONSTANT_SECONDS;
         latencySampleCount = Math.min(LATENCY_SAMPLE_COUNT, latencySampleCount + 1);
         meanLatencySeconds += (latencyNanos / 1e9 - networkSeconds - meanLatencySeconds) / latencySampleCount;
-        baseLatencySeconds = arrivalRate > capacity && latencySampleCount > 1
-                ? Math.min(baseLatencySeconds, meanLatencySeconds)
-                : meanLatencySeconds;
+        boolean keepsBaseLatency = isBaseLatencyConfirmed || (arrivalRate > capacity && latencySampleCount > 1);
+        baseLatencySeconds = keepsBaseLatency ? Math.min(baseLatencySeconds, meanLatencySeconds) : meanLatencySeconds;
         if (isOverloaded) {
-            unconfirmedSeconds = isOverloadConfirmed() ? 0 : unconfirmedSeconds;
+            if (isOverloadConfirmed()) {
+                unconfirmedSeconds = 0;
+                isBaseLatencyConfirmed = true;
+            }
             return;
         }
         capacity = Math.max(capacity, completionRate);
@@ -136,8 +144,13 @@ final class ReadLimit {
             isOverloaded = true;
             overloadSeconds = 0;
             unconfirmedSeconds = 0;
-            baseLatencySeconds = meanLatencySeconds;
+            baseLatencySeconds = isBaseLatencyConfirmed ? baseLatencySeconds : meanLatencySeconds;
         }
+    }
+
+    /** Call it for each arrival while no read is being shed. */
+    void recordNoShedding() {
+        isBaseLatencyConfirmed &= isOverloaded;
     }
 
     private int computeNormalSize() {

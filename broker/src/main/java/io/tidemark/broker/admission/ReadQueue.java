@@ -98,8 +98,9 @@ final class ReadQueue {
         reads.lastReadNanos = nowNanos;
         removeIdleClasses(nowNanos);
         if (!ticket.hasWaitedForOutage) {
-            reads.limit.recordArrival(networkNanos.getAsLong(), nowNanos);
-            allReads.limit.recordArrival(networkNanos.getAsLong(), nowNanos);
+            boolean isShedding = reads.isShedding(nowNanos) || allReads.isShedding(nowNanos);
+            reads.recordArrival(networkNanos.getAsLong(), isShedding, nowNanos);
+            allReads.recordArrival(networkNanos.getAsLong(), isShedding, nowNanos);
         }
         startWaitingReads(reads, nowNanos);
         if (reads.runningCount + reads.waitingCount >= MAX_READ_COUNT - allReads.runningCount - allReads.waitingCount) {

@@ -83,6 +83,20 @@ The higher target exposed an unfair order: among 5,000 collections, one with two
 
 I rejected a probe of the limit's effect on the completion rate by reasoning. With ten brokers, one broker's limit hardly changes the common latency, so each would always find more room.
 
+### The higher target hid an overload
+
+That rule passed `overload` once and then failed it on a quiet host: from the new measurement at 8 s on, answers took 500 ms and twice as many writes were admitted.
+The simulation had neither writes nor noisy arrivals.
+
+| Guess | Change | `overload` on 6 cores of a heavily loaded Xeon, 300,000 documents, 5,400 queries/s |
+|---|---|---|
+| | | p99 of answers 1,168 ms, of acknowledgments 4,092 |
+| The writes' limit grew with the reads' limit, and their backlog kept the low target from being confirmed in 0.5 s. | Writes follow the 150 ms target. The timeout is half of the overload's age, up to 4 s, and the limit admits 40% of the capacity meanwhile. | 919 and 815 ms, so it was at most one cause. |
+| From a trace of that run: the base latency followed the queue, and the 300 ms limit made completions so bursty that their peak, 2,400 to 3,700 a second, exceeded the 2,700 arrivals. The overload was never detected again. | Once an overload is confirmed, the base cannot rise until the shedding ends. | Not run there |
+
+The simulation does not reproduce the second cause, so no test covers that change. I also let the capacity follow a rising completion rate while that is below half, or a third, of the arrivals. It would save
+a measurement at an overload's start, but 6 and 3 of the 15 cold starts were refused for longer. The rule now has more constants than the one that it replaced. A peak is a poor estimate of a capacity, and a mean over saturated time is the next thing to try.
+
 ## Open
 
 - A wrong capacity that equals the completion rate under the low target lasts for 8 s.

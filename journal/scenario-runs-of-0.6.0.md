@@ -11,8 +11,14 @@ These are all runs that were started on a virtual machine of their own: 32 AMD E
 | `slow-partition` | `1736c26e` | 4,022 | 103 | No verdict: after the last phase, the check of the answers ended with `snapshot_expired` |
 | `pinned-cursors` | `1736c26e` | 5,906 | 184 | Failed: 24,935 queries and 17,591 writes refused, 2,423 failed pages. None of 28,178 cursors shifted. Stopped after 885 s, before the disk gates. |
 | `delta-backlog` | `f2c7d800` | 4,000, **not searched** | 77 | Passed with 30 million rows |
+| `slow-partition` | `37c746d3` | 3,500 | 580 | Failed: both latency gates in the flood, and `refusals_name_a_frozen_partition` |
+| `overload` | `cbb9304e` | 4,500 | 77 | Passed: answers 138 ms, refusals 44 ms, acknowledgments 112 ms; 5,693 a second |
+| | `cbb9304e` | 4,500, **not searched** | 2 | [Failed](load-rule.md#the-higher-target-hid-an-overload): answers 579 ms, acknowledgments 3,359 ms |
+| `pinned-cursors` | `cbb9304e` | 5,900, **not searched** | 6 | Failed: query p99 324 ms, 2,371 of 998,000 queries and 94 writes refused, 374 failed pages. None of 30,227 cursors shifted, and the disk gates passed. |
+| `surge` | `cbb9304e` | 4,500, **not searched** | 1 | Passed |
+| `reader-kill` | `cbb9304e` | 4,500, **not searched** | 1 | Passed: p99.9 121 ms |
 
-The two runs of `overload` differ so much in steal that they do not compare the commits. In the second, the first second had a p99 of 239 ms.
+The first two runs of `overload` differ so much in steal that they do not compare the commits. In the second, the first second had a p99 of 239 ms.
 
 ## `delta-backlog`
 
@@ -46,3 +52,9 @@ The other 4,625 came in 12 s for which the CPU sampler has no data, so the machi
 |---|--:|--:|--:|--:|
 | Failed | 36% | 32% | 11% | 31% |
 | Messages to readers for each query | 10.1 | 19.9 | 6.3 | 5.8 |
+
+`cbb9304e` ran four trials with 10 s of steal, in this order.
+
+| Queries/s | 4,000 | 8,000 | 12,000 | 3,400 |
+|---|---|---|---|---|
+| Result | 215 refused; p50 54 ms, p99 712; 3.6 core-ms | 26% failed, mostly in the replayer | 51% failed | None refused; 42 and 427 ms; 3.9 core-ms |

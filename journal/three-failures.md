@@ -182,3 +182,45 @@ The causes on 6 cores, from each thread's scheduler statistics:
 - **The flood's first seconds** are compilation. The readers' C2 threads took 1.4 cores, and applying and sealing 0.25.
 - **In `pinned-cursors`** the keyword searches' CPU doubles when the comparisons at old snapshots begin, and the restarted nodes' compilers take about one core.
 - **In `delta-backlog`** the cluster uses 4.2 cores before the restart. The restarted reader adds 1.4 and the indexer 1.3.
+
+## The last documented runs before 0.5.0
+
+Each is one run. The 16-core runs had a VM with 32 AMD EPYC cores without AVX-512 VBMI, and the 6-core runs one with 8.
+
+| Scenario | 16 cores | 6 cores |
+|---|---|---|
+| `slow-partition` | Passes at 3,100 queries/s | Query p99 of 159 ms in the flood, at 385 queries/s |
+| `pinned-cursors` | Passes at 3,609 queries/s | 7% of 1,208 queries/s are refused |
+| `delta-backlog` | Not measured with the current limits on downloads | With 8 million rows, 5% of 1,653 queries/s are refused in the drain, and 10% in the restart |
+
+| Phase, at 3,100 queries/s | Query p99 | Write p99 | Staleness p99 |
+|---|---|---|---|
+| Healthy | 54 ms | 81 ms | 11 ms |
+| One log shard slowed | 61 ms | 83 ms | 14 ms |
+| One vector reader slowed | 87 ms | 84 ms | 55 ms |
+| Flood | 113 ms | 89 ms | 51 ms |
+| Partitions frozen; other queries | 130 ms | 87 ms | 50 ms |
+| Recovered | 69 ms | 86 ms | 27 ms |
+
+| At 3,609 queries/s and 8,900 merges an hour | |
+|---|---|
+| Cursors compared with one page; different | 30,601; 0 |
+| Refused queries or pages | 0 |
+| Query p99; write p99 | 91 ms; 105 ms |
+| Writes without a response, because their broker was killed | 388 |
+| Largest staleness | 106 ms |
+
+With a retention of 70 s, the object store and the four readers together held 7.9 kB for each live document in the middle third of the run,
+8.1 kB in the last, and 2.5 kB after the cursors had expired.
+
+| Phase; 8 million rows, 6 cores, 1,653 queries/s | Seconds | Refused queries | Query p99 | Reader CPU a query |
+|---|---|---|---|---|
+| Backlog | 60 | 0 | 56 ms | 1.8 ms |
+| Reader restart | 10 | **1,745** | | |
+| Drain: flushed after 133 s, then merged | 166 | **14,460** | | |
+| Merged | 60 | 0 | 63 ms | 1.7 ms |
+
+| Cluster cores; `--goodput` | Answered a second | p99 of answers | Of refusals | Of acknowledgments |
+|---|--:|--:|--:|--:|
+| 16; 4,700 | 4,275 | **229 ms** | 46 ms | **165 ms** |
+| 6; 2,000 (estimated) | 2,228 | 121 ms | **160 ms** | 125 ms |

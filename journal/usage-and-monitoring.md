@@ -21,3 +21,11 @@ Only the chosen options were built. The others were rejected by reasoning.
 ## Cost
 
 A read allocates one trace and makes up to two atomic additions on the broker, and one for each call on a reader. A batch reads the clock twice more.
+In CPU profiles of whole clusters with 1M documents, the frames of this accounting had 26 of 26,619 samples of the brokers and readers on `real-text`, and 27 of
+34,125 on `200-partitions`: 0.1%, and up to 0.45% of a broker. That is below the noise of a comparison of two builds, so none was run.
+
+## Kubernetes
+
+No cluster was available. The output of `kubectl kustomize` passed the schemas of the npm package `kubernetes-models`. A script then expanded each
+pod's arguments and environment, and ran the ten pods on loopback addresses under their DNS names, with TLS and a directory for the store. All probes
+succeeded, an import and a search worked, and a log pod with an emptied volume was ready again after 5 s. Scheduling, volumes, DNS and the image are untested.

@@ -1,9 +1,11 @@
 package io.tidemark.clustertests;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.ClusterHealth;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -15,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -92,18 +95,42 @@ class DevCommandTest {
             process.destroyForcibly().waitFor();
             process = round == 0 ? startCommand("dev") : process;
         }
-        Path closedSegment;
-        try (Stream<Path> paths = Files.walk(directory.resolve("data/nodes/dev/raft/log-0"))) {
-            closedSegment = paths.filter(path -> path.getFileName().toString().startsWith("log_0-"))
-                    .findFirst()
-                    .orElseThrow();
-        }
+        Path closedSegment = findLogSegment("log_0-");
         byte[] content = Files.readAllBytes(closedSegment);
         content[content.length / 2] ^= 1;
         Files.write(closedSegment, content);
 
         checkRefusal(startCommand("dev"), "has no other member to copy from");
         assertThat(closedSegment).hasBinaryContent(content);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "sole_member_truncates_acknowledged_entries", message = "the process")
+    void corruptAcknowledgedEntryInTheOpenSegmentStopsTheProcess() throws Exception {
+        Process process = startCommand("dev", "--set", "flush_interval=1h");
+        try (JsonApi api = new JsonApi(waitForUrl(process))) {
+            api.sendRequest("PUT", PATH, Map.of());
+            for (String id : List.of("damaged", "later")) {
+                assertThat(writeDocument(api, id).has("commit_ts")).isTrue();
+            }
+        }
+        process.destroyForcibly().waitFor();
+        Path segment = findLogSegment("log_inprogress_");
+        byte[] content = Files.readAllBytes(segment);
+        content[new String(content, ISO_8859_1).indexOf("damaged")] ^= 1;
+        Files.write(segment, content);
+
+        assertThat(startCommand("dev").waitFor(20, TimeUnit.SECONDS))
+                .as("the process has stopped")
+                .isTrue();
+    }
+
+    private Path findLogSegment(String prefix) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory.resolve("data/nodes/dev/raft/log-0"))) {
+            return paths.filter(path -> path.getFileName().toString().startsWith(prefix))
+                    .findFirst()
+                    .orElseThrow();
+        }
     }
 
     private Process startCommand(String... arguments) throws IOException {

@@ -4,12 +4,12 @@ package io.tidemark.broker.admission;
  * The number of reads that may run at once. By Little's law, the completion rate times a target latency is the number with which
  * a saturated cluster has that latency; below saturation fewer run. See {@code journal/load-rule.md}. Not thread-safe.
  *
- * <p>An overload has a lower target, on the hypothesis that the reads only queue: with fewer of them, the latency falls and the
- * completion rate stays near the capacity. The lower target applies only while the completed reads confirm that.
+ * <p>An overload has a lower target, on the hypothesis that the reads only queue. It applies while their latency confirms that.
+ * The capacity never falls meanwhile, so the lower limit cannot sustain itself.
  *
  * <ul>
  *   <li>Normal to overloaded: the cluster is saturated, and the arrival rate exceeds the capacity.
- *   <li>Overloaded to normal: the excess of arrivals is within the capacity's error, or the hypothesis is unconfirmed or has expired.
+ *   <li>Overloaded to normal: the arrival rate no longer exceeds the capacity, or the hypothesis is unconfirmed or has expired.
  * </ul>
  */
 final class ReadLimit {
@@ -29,14 +29,11 @@ final class ReadLimit {
     private static final double MIN_CONFIRMATION_TIMEOUT_SECONDS = 0.5;
     private static final double MAX_CONFIRMATION_TIMEOUT_SECONDS = 4;
 
-    /** The share of the capacity that the limit admits while reads are slower than the lower target. It confirms nothing. */
-    private static final double MIN_CAPACITY_SHARE = 0.4;
-
     private static final double COMPLETION_TIME_CONSTANT_SECONDS = 0.25;
     private static final double ARRIVAL_TIME_CONSTANT_SECONDS = 0.1;
     private static final double CAPACITY_TIME_CONSTANT_SECONDS = 30;
 
-    // A wrong capacity can be confirmed by coincidence, but each new measurement makes some answers late.
+    // A wrong capacity is confirmed too if reads are fast, but each new measurement makes some answers late.
     private static final double FIRST_OVERLOAD_LIFETIME_SECONDS = 8;
     private static final double REPEATED_OVERLOAD_LIFETIME_SECONDS = 60;
 
@@ -51,23 +48,23 @@ final class ReadLimit {
     private double arrivalRate;
     private double completionRate;
 
-    /** The highest recent {@link #completionRate} under the normal limit. */
+    /** The highest recent {@link #completionRate}. */
     private double capacity;
 
     private int latencySampleCount;
     private double meanLatencySeconds;
 
-    /** The lowest {@link #meanLatencySeconds} since arrivals began to exceed the capacity, or since the latest overload began. */
+    /** The lowest {@link #meanLatencySeconds} since arrivals began to exceed the capacity. */
     private double baseLatencySeconds;
 
     /** The time for which arrivals have exceeded the capacity. */
     private double excessSeconds;
 
     /**
-     * Whether an overload has been confirmed since the shedding began. The base latency then cannot rise, because the bursts of
+     * Whether an overload has begun since reads were last not shed. The base latency then cannot rise, because the bursts of
      * a higher limit would raise {@link #capacity} above the arrival rate, and so hide the overload.
      */
-    private boolean isBaseLatencyConfirmed;
+    private boolean isBaseLatencyFixed;
 
     private boolean isOverloaded;
     private double overloadSeconds;
@@ -87,19 +84,20 @@ final class ReadLimit {
 
     int getSize() {
         if (isOverloaded) {
-            double floor = MIN_CAPACITY_SHARE * capacity * Math.min(meanLatencySeconds, MIN_NORMAL_LATENCY_SECONDS);
-            return (int) (Math.max(floor, minSize / 2.0 + completionRate * OVERLOAD_LATENCY_SECONDS)
-                    + completionRate * networkSeconds);
+            // Without the capacity, a cluster that cannot answer within the lower target would get ever fewer reads.
+            double count = Math.min(
+                    completionRate * MIN_NORMAL_LATENCY_SECONDS,
+                    Math.max(completionRate, capacity / 2) * OVERLOAD_LATENCY_SECONDS);
+            return minSize / 2 + (int) (count + completionRate * networkSeconds);
         }
         return isSaturated() ? computeNormalSize() : Math.max(minUnsaturatedSize, computeNormalSize());
     }
 
     /** Returns the size without the part that slow reads have added, because more writes would make those slower. */
     int getSizeForWrites() {
-        double count = isOverloaded
-                ? minSize / 2.0 + completionRate * (OVERLOAD_LATENCY_SECONDS + networkSeconds)
-                : minSize + completionRate * MIN_NORMAL_LATENCY_SECONDS + arrivalRate * networkSeconds;
-        return (int) count;
+        return isOverloaded
+                ? getSize()
+                : minSize + (int) (completionRate * MIN_NORMAL_LATENCY_SECONDS + arrivalRate * networkSeconds);
     }
 
     /** Returns the number of reads that can complete in {@code durationNanos}. A limit that still grows admits more than it has. */
@@ -130,27 +128,22 @@ final class ReadLimit {
         completionRate += 1 / COMPLETION_TIME_CONSTANT_SECONDS;
         latencySampleCount = Math.min(LATENCY_SAMPLE_COUNT, latencySampleCount + 1);
         meanLatencySeconds += (latencyNanos / 1e9 - networkSeconds - meanLatencySeconds) / latencySampleCount;
-        boolean keepsBaseLatency = isBaseLatencyConfirmed || (arrivalRate > capacity && latencySampleCount > 1);
+        boolean keepsBaseLatency = isBaseLatencyFixed || (arrivalRate > capacity && latencySampleCount > 1);
         baseLatencySeconds = keepsBaseLatency ? Math.min(baseLatencySeconds, meanLatencySeconds) : meanLatencySeconds;
-        if (isOverloaded) {
-            if (isOverloadConfirmed()) {
-                unconfirmedSeconds = 0;
-                isBaseLatencyConfirmed = true;
-            }
-            return;
-        }
         capacity = Math.max(capacity, completionRate);
-        if (isSaturated() && arrivalRate > OVERLOAD_FACTOR * capacity) {
+        if (isOverloaded) {
+            unconfirmedSeconds = meanLatencySeconds <= MAX_CONFIRMING_LATENCY_SECONDS ? 0 : unconfirmedSeconds;
+        } else if (isSaturated() && arrivalRate > OVERLOAD_FACTOR * capacity) {
             isOverloaded = true;
+            isBaseLatencyFixed = true;
             overloadSeconds = 0;
             unconfirmedSeconds = 0;
-            baseLatencySeconds = isBaseLatencyConfirmed ? baseLatencySeconds : meanLatencySeconds;
         }
     }
 
     /** Call it for each arrival while no read is being shed. */
     void recordNoShedding() {
-        isBaseLatencyConfirmed &= isOverloaded;
+        isBaseLatencyFixed &= isOverloaded;
     }
 
     private int computeNormalSize() {
@@ -166,16 +159,6 @@ final class ReadLimit {
         return meanLatencySeconds >= SATURATED_TARGET_SHARE * computeNormalTargetSeconds();
     }
 
-    /** The larger the excess of arrivals, the less an error of the capacity matters. */
-    private boolean isOverloadConfirmed() {
-        return meanLatencySeconds <= MAX_CONFIRMING_LATENCY_SECONDS
-                && computeCapacityError() <= Math.min(capacity / 2, (arrivalRate - capacity) / 3);
-    }
-
-    private double computeCapacityError() {
-        return Math.abs(completionRate - capacity);
-    }
-
     private void advanceTime(long nowNanos) {
         double elapsedSeconds = (nowNanos - updateNanos) / 1e9;
         updateNanos = nowNanos;
@@ -188,10 +171,9 @@ final class ReadLimit {
         }
         overloadSeconds += elapsedSeconds;
         unconfirmedSeconds += elapsedSeconds;
-        double timeoutSeconds = completionRate > capacity
-                ? MIN_CONFIRMATION_TIMEOUT_SECONDS
-                : Math.clamp(excessSeconds / 2, MIN_CONFIRMATION_TIMEOUT_SECONDS, MAX_CONFIRMATION_TIMEOUT_SECONDS);
-        if (arrivalRate - capacity <= computeCapacityError() || unconfirmedSeconds > timeoutSeconds) {
+        double timeoutSeconds =
+                Math.clamp(excessSeconds / 2, MIN_CONFIRMATION_TIMEOUT_SECONDS, MAX_CONFIRMATION_TIMEOUT_SECONDS);
+        if (arrivalRate <= capacity || unconfirmedSeconds > timeoutSeconds) {
             isOverloaded = false;
             overloadLifetimeSeconds = FIRST_OVERLOAD_LIFETIME_SECONDS;
         } else if (overloadSeconds > overloadLifetimeSeconds) {

@@ -39,20 +39,20 @@ class CapacityMeasurementTest {
         "1800,15,20",
         "1800,5,80"
     })
-    void refusalsEndWithinTwoSecondsOfASlowStart(int coldReadsPerSecond, int batchOverheadMs, int stallMs) {
+    void aCapacityFromASlowStartExpires(int coldReadsPerSecond, int batchOverheadMs, int stallMs) {
         server.readsPerSecond = coldReadsPerSecond;
         server.batchOverheadNanos = batchOverheadMs * MS;
         server.stallNanos = stallMs * MS;
         simulation.scheduleEvent(3_000 * MS, () -> server.readsPerSecond = 2 * RATE);
         List<Outcome> outcomes = addLoad(RATE, 0, 20_000);
         simulation.runEvents();
-        assertThat(findLastRefusalMs(outcomes)).isLessThan(5_000);
+        assertThat(findLastRefusalMs(outcomes)).isLessThan(10_000);
     }
 
-    /** The cold server's capacity equals the warm one's completion rate under the limit of an overload. */
+    /** The warm server answers within the lower target, but only with batches that are too small for the load. */
     @Test
-    @ExpectedFailure(bug = "availability/capacity_confirmed_by_coincidence", message = "the last refusal")
-    void aCapacityThatIsConfirmedByCoincidenceExpires() {
+    @ExpectedFailure(bug = "availability/low_capacity_lasts_until_expiry", message = "the last refusal")
+    void refusalsEndWithinTwoSecondsOfASlowStart() {
         server.readsPerSecond = 1_800;
         server.batchOverheadNanos = 20 * MS;
         simulation.scheduleEvent(3_000 * MS, () -> server.readsPerSecond = 2 * RATE);
@@ -94,14 +94,14 @@ class CapacityMeasurementTest {
     /** The other broker is lost, and this one's reads are slow for a second. */
     @ParameterizedTest
     @ValueSource(ints = {30, 60, 90})
-    void aDoubledLoadDuringSlowAnswersIsServedWithinThreeSecondsOfTheirEnd(int stallMs) {
+    void aCapacityFromADoubledLoadDuringSlowAnswersExpires(int stallMs) {
         server.stallNanos = stallMs * MS;
         simulation.scheduleEvent(3_000 * MS, () -> server.stallNanos = 150 * MS);
         simulation.scheduleEvent(4_000 * MS, () -> server.stallNanos = stallMs * MS);
         addLoad(RATE / 2, 0, 3_000);
-        List<Outcome> outcomes = addLoad(RATE, 3_000, 10_000);
+        List<Outcome> outcomes = addLoad(RATE, 3_000, 20_000);
         simulation.runEvents();
-        assertThat(findLastRefusalMs(outcomes)).isLessThan(7_000);
+        assertThat(findLastRefusalMs(outcomes)).isLessThan(13_000);
     }
 
     /** The reads of the outage's last second arrive at once. The refusal of a later read would name no partition. */

@@ -20,7 +20,7 @@ and D numbers are disagreements between documents.
 | A mixed batch counts as its first collection's upload; also [`mixed_batch_uploads_refuse_scan`](bugs/mixed-batch-uploads-refuse-scan.md) | `BatchUploadTest` | [entry](bugs/batch-uploads-share-one-quota.md) |
 | K51: an import delays other searches | `SearchBesideImportTest` | [entry](bugs/k51-import-delays-searches.md) |
 | K50, the rest: very large responses in a heap below 1 GiB | `MemoryBudgetTest` | [entry](bugs/k50-shared-response-memory.md) |
-| `sudden_load_outruns_limit` and `low_capacity_lasts_until_expiry` | `CapacityMeasurementTest` | [entry](load-rule.md#a-capacity-that-must-be-confirmed) |
+| `low_capacity_lasts_until_expiry`, `slow_reads_shrink_limit` and `sudden_load_outruns_limit`; a fix was reverted | `CapacityMeasurementTest` | [entry](load-rule.md#a-capacity-that-must-be-confirmed) |
 | `waiting_results_hold_permit`, the rest: a reader that stalls before the repeated query | `WaitingSearchPermitTest` | [entry](bugs/waiting-results-hold-permit.md) |
 | `returned_indexer_stops_flushes`, the rest: two indexers with one name and one address | `IndexerTest` | [entry](bugs/returned-indexer-stops-flushes.md) |
 | `sole_member_truncates_acknowledged_entries`: `dev` after corruption of its open log segment | `DevCommandTest` | [entry](dev-mode.md#open) |

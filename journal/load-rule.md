@@ -11,8 +11,8 @@ The root's limit is the completion rate times a target latency. Readers report n
 
 | Question | Choice | Why |
 |---|---|---|
-| Target | 150 ms, [later up to 300](#a-capacity-that-must-be-confirmed); 50 ms while arrivals exceed the capacity | In an early model, no single target gave both full goodput and timely answers in overload. |
-| Capacity | The highest recent completion rate. It cannot fall under the lower target, and was measured again after 30 s. | With the current rate, the lower limit would confirm itself. |
+| Target | 150 ms; 50 ms while arrivals exceed the capacity | In an early model, no single target gave both full goodput and timely answers in overload. |
+| Capacity | The highest recent completion rate. It cannot fall under the lower target, and is measured again after 30 s. | With the current rate, the lower limit would confirm itself. |
 | Long round trips | A ping, which the peer's network thread answers | The least latency of recent reads rises under a standing queue, and cheap reads hide a search's three rounds. |
 | Start of shedding | The backlog exceeds half a timeout of capacity | Waiting for the first expiry answers over 1% of a minute's reads late (calculated). |
 | End of shedding | 1 s without a refusal | With 100 ms, an overload of 8% rebuilt its queue again and again, and had a median of 385 ms. |
@@ -61,6 +61,8 @@ That rule is `f454be95`. It was not applied.
 
 ## A capacity that must be confirmed
 
+**This rule (`1876f870`) was reverted, because it failed `overload`.** Only the last row of the first table remains; with the fixed rule, 3 of its 8 cases still fail.
+
 Brokers refused requests for tens of seconds on half-idle clusters. `CapacityMeasurementTest` simulates four causes; 18 of its first 26 cases failed with the fixed rule.
 
 | Cause | Change | Last refusal, before; after |
@@ -94,13 +96,17 @@ The simulation had neither writes nor noisy arrivals.
 | The writes' limit grew with the reads' limit, and their backlog kept the low target from being confirmed in 0.5 s. | Writes follow the 150 ms target. The timeout is half of the overload's age, up to 4 s, and the limit admits 40% of the capacity meanwhile. | 919 and 815 ms, so it was at most one cause. |
 | From a trace of that run: the base latency followed the queue, and the 300 ms limit made completions so bursty that their peak, 2,400 to 3,700 a second, exceeded the 2,700 arrivals. The overload was never detected again. | Once an overload is confirmed, the base cannot rise until the shedding ends. | Not run there |
 
-The simulation does not reproduce the second cause, so no test covers that change. I also let the capacity follow a rising completion rate while that is below half, or a third, of the arrivals. It would save
-a measurement at an overload's start, but 6 and 3 of the 15 cold starts were refused for longer. The rule now has more constants than the one that it replaced. A peak is a poor estimate of a capacity, and a mean over saturated time is the next thing to try.
+The first change (`b8ec9854`) also failed on the quiet host, from second 6 on. The second (`429b734b`) never ran on real processes. A last version, "Judge an overload's low limit by its latency alone", had the
+fixed rule's overload state. On 8 shared cores it failed from second 5 on, with a p99 of 679 ms. The fixed rule failed beside it with 710 ms and a quarter of the answers, so that machine could not rank them.
+The fixed rule's latest run on a quiet host had passed, so it is back. The reverted rule had cut the refused queries of `pinned-cursors` from 24,935 to 2,371, in one run each, and that scenario failed with both.
+
+The simulation does not reproduce the second cause. I also let the capacity follow a rising completion rate while that is below half, or a third, of the arrivals. It would save
+a measurement at an overload's start, but 6 and 3 of the 15 cold starts were refused for longer. The rule ended with more constants than the one that it was to replace. A peak is a poor estimate of a capacity, and a mean over saturated time is the next thing to try.
 
 ## Open
 
-- A wrong capacity that equals the completion rate under the low target lasts for 8 s.
-- An overload of under 15% keeps the higher target, so its answers take up to 300 ms. So does a loss of capacity at a constant load, until the remembered capacity has decayed.
+- The expected failures of `CapacityMeasurementTest`.
+- An overload of under 15% keeps the higher target, so its answers take over 150 ms. So does a loss of capacity at a constant load, until the remembered capacity has decayed.
 - Mergers keep their own timeouts for suspicion (`HeartbeatJitter`), and a root that is itself paused for 300 ms takes its peers for silent.
 - A result that is too large is still discarded and requested again with a permit.
 - The warm-up changes no document, so the readers' write path is cold when a cluster becomes ready.

@@ -104,7 +104,7 @@ a root window of 10 ms (2.93), and fetches through the mergers, although that ha
 a quarter of their queries or more. Most of them sent more messages for each answered query, up to twice as many. Plain Netty frames collapsed too. We have not found the cause.
 Our guess is feedback: a stall of 100 ms makes roots replace mergers and subscribe to readers directly, which adds load.
 
-One cause was found later: a latency above 150 ms [shrank the read limit](load-rule.md#a-capacity-that-must-be-confirmed).
+A simulation shows one possible cause: a latency above 150 ms [shrinks the read limit](load-rule.md#a-capacity-that-must-be-confirmed).
 
 ### Latency of a wide round
 

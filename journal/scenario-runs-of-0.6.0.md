@@ -14,11 +14,12 @@ These are all runs that were started on a virtual machine of their own: 32 AMD E
 | `slow-partition` | `37c746d3` | 3,500 | 580 | Failed: both latency gates in the flood, and `refusals_name_a_frozen_partition` |
 | `overload` | `cbb9304e` | 4,500 | 77 | Passed: answers 138 ms, refusals 44 ms, acknowledgments 112 ms; 5,693 a second |
 | | `cbb9304e` | 4,500, **not searched** | 2 | [Failed](load-rule.md#the-higher-target-hid-an-overload): answers 579 ms, acknowledgments 3,359 ms |
+| | `76db9df9` | 4,500, **not searched** | 6 | Failed: answers 611 ms, acknowledgments 2,680 ms, and 174 `deadline_exceeded` |
 | `pinned-cursors` | `cbb9304e` | 5,900, **not searched** | 6 | Failed: query p99 324 ms, 2,371 of 998,000 queries and 94 writes refused, 374 failed pages. None of 30,227 cursors shifted, and the disk gates passed. |
 | `surge` | `cbb9304e` | 4,500, **not searched** | 1 | Passed |
 | `reader-kill` | `cbb9304e` | 4,500, **not searched** | 1 | Passed: p99.9 121 ms |
 
-The first two runs of `overload` differ so much in steal that they do not compare the commits. In the second, the first second had a p99 of 239 ms.
+`cbb9304e` and `76db9df9` have a read limit that was [reverted](load-rule.md#a-capacity-that-must-be-confirmed). The first two runs of `overload` differ so much in steal that they do not compare the commits. In the second, the first second had a p99 of 239 ms.
 
 ## `delta-backlog`
 

@@ -50,14 +50,6 @@ class ReadGroup {
         return nowNanos - lastRefusalNanos < SHEDDING_NANOS;
     }
 
-    /** @param networkNanos the time that a read spends in the network */
-    void recordArrival(long networkNanos, boolean isShedding, long nowNanos) {
-        limit.recordArrival(networkNanos, nowNanos);
-        if (!isShedding) {
-            limit.recordNoShedding();
-        }
-    }
-
     void addWaitingRead(ReadTicket ticket, long nowNanos) {
         waitingCount++;
         if (!ticket.hasWaitedForOutage && backlogCount++ == 0) {
@@ -88,6 +80,6 @@ class ReadGroup {
 
     boolean hasRoomForWrite() {
         double share = limit.getCompletedShare();
-        return writeCount < Math.max(MIN_WRITE_LIMIT, WRITES_PER_READ * share * share * limit.getSizeForWrites());
+        return writeCount < Math.max(MIN_WRITE_LIMIT, WRITES_PER_READ * share * share * limit.getSize());
     }
 }

@@ -30,9 +30,6 @@ final class ReadQueue {
     /** One full {@code /v1/batch} request. An idle broker does not know the capacity, so it lets this many late reads wait. */
     private static final int MAX_UNCHECKED_LATE_READ_COUNT = 256;
 
-    /** A small class has this many running reads by chance, and thousands of idle classes must not starve its next one. */
-    private static final int MAX_CHANCE_READ_COUNT = 3;
-
     /** Running and waiting reads. A class may have as many as remain free. */
     private static final int MAX_READ_COUNT = 12_288;
 
@@ -44,8 +41,8 @@ final class ReadQueue {
     private final Map<ReadClass, ClassReads> classes = new HashMap<>();
 
     /** The classes that wait only for the shared limit. Slow reads run longer, so the order is fair by cost. */
-    private final NavigableSet<ClassReads> readyClasses = new TreeSet<>(
-            Comparator.<ClassReads>comparingInt(reads -> Math.max(MAX_CHANCE_READ_COUNT, reads.runningCount))
+    private final NavigableSet<ClassReads> readyClasses =
+            new TreeSet<>(Comparator.<ClassReads>comparingInt(reads -> reads.runningCount)
                     .thenComparingLong(reads -> reads.waiting.getFirst().sequenceNumber));
 
     private int runningClassCount;
@@ -98,9 +95,8 @@ final class ReadQueue {
         reads.lastReadNanos = nowNanos;
         removeIdleClasses(nowNanos);
         if (!ticket.hasWaitedForOutage) {
-            boolean isShedding = reads.isShedding(nowNanos) || allReads.isShedding(nowNanos);
-            reads.recordArrival(networkNanos.getAsLong(), isShedding, nowNanos);
-            allReads.recordArrival(networkNanos.getAsLong(), isShedding, nowNanos);
+            reads.limit.recordArrival(networkNanos.getAsLong(), nowNanos);
+            allReads.limit.recordArrival(networkNanos.getAsLong(), nowNanos);
         }
         startWaitingReads(reads, nowNanos);
         if (reads.runningCount + reads.waitingCount >= MAX_READ_COUNT - allReads.runningCount - allReads.waitingCount) {

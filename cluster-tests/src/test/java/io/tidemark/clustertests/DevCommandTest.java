@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.ClusterHealth;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -17,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -105,7 +103,6 @@ class DevCommandTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "sole_member_truncates_acknowledged_entries", message = "the process")
     void corruptAcknowledgedEntryInTheOpenSegmentStopsTheProcess() throws Exception {
         Process process = startCommand("dev", "--set", "flush_interval=1h");
         try (JsonApi api = new JsonApi(waitForUrl(process))) {
@@ -120,9 +117,8 @@ class DevCommandTest {
         content[new String(content, ISO_8859_1).indexOf("damaged")] ^= 1;
         Files.write(segment, content);
 
-        assertThat(startCommand("dev").waitFor(20, TimeUnit.SECONDS))
-                .as("the process has stopped")
-                .isTrue();
+        checkRefusal(startCommand("dev"), "has no other member to copy from");
+        assertThat(segment).hasBinaryContent(content);
     }
 
     private Path findLogSegment(String prefix) throws IOException {

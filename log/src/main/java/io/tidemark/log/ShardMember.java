@@ -101,6 +101,11 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     }
 
     @Override
+    public long getKnownCommittedIndex() {
+        return getSequencedIndex();
+    }
+
+    @Override
     public void restoreState(long term, long index, ByteString snapshot) {
         state.restoreSnapshot(term, index, snapshot);
         eraser.recordSnapshot(index);

@@ -26,6 +26,11 @@ final class ReplayFilter implements ReplicatedStateMachine {
     }
 
     @Override
+    public long getKnownCommittedIndex() {
+        return delegate.getKnownCommittedIndex();
+    }
+
+    @Override
     public void restoreState(long term, long index, ByteString state) {
         if (index > appliedIndex) {
             appliedIndex = index;

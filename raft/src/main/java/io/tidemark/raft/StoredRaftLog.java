@@ -8,10 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.io.CorruptedFileException;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.jspecify.annotations.Nullable;
 
@@ -40,16 +42,32 @@ public final class StoredRaftLog {
     /** Passes the commands to {@code consumer} in log order, including those that are not committed. */
     public static void readCommands(Path directory, Consumer<ByteString> consumer) throws IOException {
         for (StoredSegment segment : listSegments(directory)) {
-            try {
-                segment.readEntries(entry -> {
-                    if (entry.hasStateMachineLogEntry()) {
-                        consumer.accept(StateMachineAdapter.getCommand(entry));
-                    }
-                });
-            } catch (IOException | RuntimeException failure) {
-                if (!StorageRepair.isCorruption(failure)) {
-                    throw failure;
+            readValidEntries(segment, entry -> {
+                if (entry.hasStateMachineLogEntry()) {
+                    consumer.accept(StateMachineAdapter.getCommand(entry));
                 }
+            });
+        }
+    }
+
+    /** Returns the index of the last readable entry or of the latest snapshot, whichever is higher, or -1. */
+    static long readLastIndex(Path directory) throws IOException {
+        AtomicLong lastIndex = new AtomicLong(-1);
+        for (StoredSegment segment : listSegments(directory).reversed()) {
+            readValidEntries(segment, entry -> lastIndex.set(entry.getIndex()));
+            if (lastIndex.get() >= 0) {
+                break;
+            }
+        }
+        return Math.max(lastIndex.get(), readSnapshotIndex(directory));
+    }
+
+    private static void readValidEntries(StoredSegment segment, Consumer<LogEntryProto> consumer) throws IOException {
+        try {
+            segment.readEntries(consumer);
+        } catch (IOException | RuntimeException failure) {
+            if (!StorageRepair.isCorruption(failure)) {
+                throw failure;
             }
         }
     }

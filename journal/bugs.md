@@ -23,7 +23,6 @@ and D numbers are disagreements between documents.
 | `low_capacity_lasts_until_expiry`, `slow_reads_shrink_limit` and `sudden_load_outruns_limit`; a fix was reverted | `CapacityMeasurementTest` | [entry](load-rule.md#a-capacity-that-must-be-confirmed) |
 | `waiting_results_hold_permit`, the rest: a reader that stalls before the repeated query | `WaitingSearchPermitTest` | [entry](bugs/waiting-results-hold-permit.md) |
 | `returned_indexer_stops_flushes`, the rest: two indexers with one name and one address | `IndexerTest` | [entry](bugs/returned-indexer-stops-flushes.md) |
-| `sole_member_truncates_acknowledged_entries`: `dev` after corruption of its open log segment | `DevCommandTest` | [entry](dev-mode.md#open) |
 | K39's scenario, R3, K40, K69: refusals and latency near capacity | `AvailabilityTest` | [entry](scenario-runs-of-0.5.0.md) |
 
 ## Not reproduced

@@ -40,7 +40,9 @@ The rows also differ in `index_memory_mib`, from 32 to 96.
 The target of 512 MB thus holds for small collections, but not at the peak of an import. A start took 3.6 s at a load average of 25, 4.5 to 5.6 s
 at 90, and 9 s in the worst minutes. No run had a quiet machine. A class-data archive was not tried, because it cannot help the first start, which CI has.
 
-## Open
+## A corrupt entry in the open segment
 
-A sole member cannot tell a corrupt entry in its open segment from a torn one, and truncates it. With one flipped bit, searches were refused, and
-new writes were acknowledged once the shard had passed its old end. The fix is to stop when the log ends below the controller's sequenced index.
+A sole member cannot tell a corrupt entry in its open segment from a torn one, and truncated it. With one flipped bit, searches were refused, and
+new writes were acknowledged once the shard had passed its old end. The member now refuses to start, and changes no file, if its readable log ends below
+the controller's sequenced index (`DevCommandTest`). The check precedes the start, because an election appends an entry that could hide the gap.
+The controller's own log has no such second record, and its corruption was not tested.

@@ -15,10 +15,16 @@
 | 14 local processes, every fault, 42 queries/s | | 264 answers were right. With its default 8 writers, `verify` ran out of a 700 MB heap, so it now has 2. |
 | 100 machines | 61 | **No replay.** I allowed 15 to 18 s to reach the machines, and the clients started too late. Bulk loads of 1M and 10M documents took 21 and 50 s. |
 | 196 machines, both shapes side by side | 151 | [docs/scaling.md](../docs/scaling.md) |
+| 80 machines, 40 readers, after the changes of question 3 | about 80 | Worse: [docs/scaling.md](../docs/scaling.md#query-rate). `verify` found no violation in 16,710 writes. |
 
 The second question is open. Forty readers missed the latency gate from 8,000 queries/s, which predicts no pass on 400, so that cluster was not started.
 
-## Findings, none of them fixed
+## One slow merger slows every query
+
+In the last run, one of three mergers had 3.9 of its 8 cores withheld. At 15,000 queries/s its rounds took 140 ms, against 37 and 44 on the others, and the roots' keyword stage took 190 to 230 ms.
+It kept most of its range, while five brokers used about 2 cores each. Without it, 97% of the queries were answered, at a median of 309 ms.
+
+## Findings of the first runs
 
 - **Latency fails long before CPU.** The reader alone had a p99 of 15 to 23 ms at 16,000 searches/s, and I expected a cluster to add little. At 15,000 the brokers' mean stages were 11 ms
   for the probe, 65 for the keyword round, 77 for the vector round and 27 for the fetch, with the readers at 47% to 57%. Stolen CPU time is one suspect; it was not isolated.
@@ -26,11 +32,5 @@ The second question is open. Forty readers missed the latency gate from 8,000 qu
 - **Refusals come in bursts.** At 10,000 queries/s, one client's refusals all fell in 9 s, after 43 s without any. The cause is not known.
 - **One silent keyword reader of 20 caused refusals** of queries and writes at 7,000 queries/s.
 - **In one of four loads, 24 of 30 workers exited at their start** with `collection_not_found: The load has ended`. The other six generated their shares, and published all
-  10M documents. Workers that read files could not have done so. All 30 started at once on a new cluster, so a race with the creation of the load is the guess.
+  10M documents. Workers that read files could not have done so. [The cause](bugs/load-ends-at-cluster-start.md) was in the script.
 - **Indexers logged `edits are not confirmed`** for 7 s at the start of that same cluster, and never during the replay. The two may have one cause.
-
-## What 3 billion documents still need
-
-- The answer check runs on one machine, and needs about 54 core-hours. Its two passes must be divided between machines.
-- No partition of 15M documents has been bulk-loaded. Its temporary files take about 20 GB (calculated), and these machines had 24 GB free.
-- MinIO has run on 12 machines with this script. About 100 are needed.

@@ -135,17 +135,19 @@ class Operator:
         if 400 <= status < 429:
             self.recorder.report_violation("A5", f"A repeated PUT without partitions got {response}")
 
-    def run_reindex(self):
+    def run_reindex(self, actions=("none", "pause", "fault", "fault", "fault", "fault")):
         collection = self.generator.choice(COLLECTIONS)
         arguments = ["--partitions", self.generator.randint(1, self.partition_count)]
         arguments += ["--analyzer", self.generator.choice(["multilingual", "multilingual_english", "english"])]
-        actions = ["none", "kill", "pause", "fault", "fault", "fault", "fault"] if self.has_faults else ["none"]
-        action, phase = self.generator.choice(actions), self.generator.choice(["catch_up", "hold", "hold"])
+        action = self.generator.choice(actions) if self.has_faults else "none"
+        phase = self.generator.choice(["load", "catch_up", "hold", "hold"])
         fault = self.injector.choose_fault()
         self.catch_up_started.clear()
         urls = [proxy.url for proxy in self.proxies]
         process, event = self.start_command("reindex", "--collection", collection, *arguments, urls=urls)
-        while process.poll() is None and not self.catch_up_started.wait(0.1):
+        if phase == "load":
+            self.catch_up_started.wait(1 + self.generator.random() * 8)
+        while phase != "load" and process.poll() is None and not self.catch_up_started.wait(0.1):
             pass
         backup = self.start_backup() if self.generator.random() < 0.25 else None
         time.sleep(self.generator.random() * 0.5)
@@ -165,6 +167,13 @@ class Operator:
         event["description"] = self.recorder.record_until_success("describe", collection, None)["response"]
         if backup:
             self.recover_backup(self.finish_command(*backup), collection)
+
+    def run_killed_reindex(self):
+        self.run_reindex(["kill"])
+
+    def run_damage(self):
+        if self.has_faults:
+            self.injector.inject_fault(self.generator.choice(["delete_object", "truncate_object"]), [])
 
     def run_delete(self):
         """The feed supplies the command's writes, which have no marker."""

@@ -19,11 +19,9 @@ class FaultInjector:
         names = list(self.cluster.nodes)
         if len(names) == 1:
             return self.generator.choice(["kill_all", "kill_all", "pause", "restart"]), names
-        kind = self.generator.choice(NODE_FAULTS * 2 + ["kill_role", "kill_role", "kill_all", "object", "object"])
+        kind = self.generator.choice(NODE_FAULTS * 2 + ["kill_role", "kill_role", "kill_all"])
         if kind == "kill_all":
             return kind, names
-        if kind == "object":
-            return self.generator.choice(["delete_object", "truncate_object"]), []
         role = self.generator.choice(["log", "log", "broker", "broker", "keyword-reader", "vector-reader", "indexer"])
         names = [name for name in names if name.startswith(role)]
         return kind, names if kind == "kill_role" else [self.generator.choice(names)]
@@ -53,7 +51,9 @@ class FaultInjector:
         print(f"{kind} {event['nodes']} {fields}: healthy after {event['end'] - event['start']:.1f} s", flush=True)
 
     def damage_object(self, kind):
-        paths = self.generator.sample(sorted(self.cluster.object_store.glob("a*-p*")), 8)
+        """Damages one file that is old enough for the caches to have it. It may already be replaced by a merge."""
+        paths = sorted(self.cluster.object_store.glob("a*-p*"))
+        self.generator.shuffle(paths)
         for path in paths:
             try:
                 if time.time() - path.stat().st_mtime < 20:

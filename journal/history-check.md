@@ -1,0 +1,89 @@
+# An independent history check of 0.6.0
+
+## Problem
+
+`reindex` and `set-partitions` had no fault test, and `verify` does not run the operator's commands. A tester who wrote none of the product
+built a second client and reference from the manual alone: `benchmarks/history`, in Python with NumPy.
+
+```sh
+benchmarks/history/run /tmp/history    # about 15 minutes; --help lists the options of the runs below
+```
+
+## Promises
+
+| Source | Promise | Check |
+|---|---|---|
+| P1, P6, P7 | An acknowledged write survives, whole. A refused one never commits, and an unknown one only by its deadline. | Each write upserts its own marker document. The final scan gives every marker's `commit_ts`. |
+| `api.md` | Commit timestamps follow real time. Batched requests act as if sent alone. | Client clocks; the same checks for batched requests |
+| P2 | Documents, counts, facets, ranks and float32 scores equal the reference at `snapshot_ts`. | A replay of all commits, and a brute-force search for each response. An approximate hit must be live, match and have its exact score. |
+| P3, P4 | `min_ts` holds, and other reads are at most 2 s stale. | Against the acknowledgments that any client had received |
+| P5 | A cursor keeps its snapshot, or gets 410. | Each page is the next slice of the ranking. A 410 needs a switch or the retention. |
+| P8 | The cluster recovers from each fault. | Healthy within 180 s, and no node exits. **The gaps of 2 s and 10 s are not judged**, because the cores were shared. |
+| `feeds.md` | Versions, patches, vector patches and `if_commit_ts` follow their rules. The feed and scans are complete. | The replay; each feed page equals the commits in its range. |
+| `reindex.md` | Nothing changes but the settings, including each `commit_ts`. No fresh read or write gets 404 or 410. | The reference ignores a switch, except for its stemming. |
+| `backup.md`, `bulk-load.md` | A backup has every earlier write. A recovered or loaded collection is whole or absent. | A scan and 25 searches of it |
+| `search.md`, `cli.md` | Typos, synonyms, boosts and collapse; `delete` removes only versions that matched, and all unchanged ones. | The reference; the command's writes from the feed |
+
+P9 to P11, highlights, text fields, TLS and S3 are not in the histories. Nor are power losses and network partitions; see [fault-testing.md](fault-testing.md).
+
+## Method
+
+Ten processes run with `readers_per_merger=1`, so queries pass through mergers, and with `index_memory_mib=64`. Two bulk-loaded collections take 3 of
+4 partitions each, so one wraps; one has client vectors. Up to about 80 writes/s go to skewed ids. One fault at a time kills, pauses or restarts a node, empties
+its disk, kills a role or all nodes, or deletes or truncates an object. A proxy shows when a reindex's catch-up begins, and 80 ms without an acknowledgment
+is taken as its write hold. That is a guess: on busy cores, some faults that aimed at the hold fell just before it.
+
+The feed cannot resolve unknown writes, because a switch expires its last positions. The markers can, since `reindex` keeps `commit_ts`.
+
+## Runs
+
+No run had a lost write or a wrong answer. Runs 1 to 8 used builds from the first with `reindex` to `b8ec9854`, runs 9 to 11 `371b92c8`, and run 12 `e15f6a42`.
+Options start with `--`; `documents` is the size of each collection.
+
+| Run | Options | Acknowledged writes | Checked searches | Switches | Faults |
+|---|---|--:|--:|--:|--:|
+| 1 | `documents 20000` | 13,435 | 9,672 | 5 | 8 |
+| 2 | `documents 5000` | 18,779 | 14,617 | 7 | 16 |
+| 3 | `no-faults`, `writers 48`, `write-timeouts-ms 150 400 5000` | 15,895 | 6,457 | 7 | 0 |
+| 4 | `documents 350000`, AVX2; 39 GiB evicted | 16,130 | 8,349 | 1 | 6 |
+| 5 | `dev` | 1,118 | 1,421 | 1 | 2 |
+| 6 | `documents 70000`, AVX2 | 12,706 | 10,541 | 3 | 6 |
+| 7 | `writers 24`, `write-timeouts-ms 300 5000 5000` | 14,952 | 9,420 | 12 | 6 |
+| 8 | `writers 64`, `write-timeouts-ms 60 150 5000` | 18,058 | 11,193 | 11 | 5 |
+| 9 | `documents 250000`, AVX2; 7 GiB evicted, 24 partitions | 9,407 | 6,968 | 2 | 4 |
+| 10 | `writers 24`, `write-timeouts-ms 150 5000 5000`; 25 partitions | 24,896 | 16,736 | 10 | 18 |
+| 11 | `dev` | 6,911 | 4,939 | 5 | 4 |
+| 12 | `documents 2000`; 24 partitions | 5,499 | 4,259 | 3 | 7 |
+| All | | 157,786 | 104,572 | 67 | 82 |
+
+Conditions and `delete` are in runs 5 to 12. Mean recall of approximate vector searches was at least 0.9988 in each run. Outside faults, about 50 requests
+at most of a run with the usual timeouts were refused or late, and 119 in run 5, on overloaded cores. In runs 3 and 8, with short timeouts, about 3% of the writes failed.
+All 15 killed reindexes still switched, so a kill that leaves the old collection is not covered. No bulk load was killed.
+
+As a control, a build that published the copy without its condition lost 4 acknowledged writes in its first switch, and the checker reported each.
+
+Scripts without load also passed: a reindex of text fields, extreme numbers and 19 MB of attributes; a drop, a replacement, a second reindex, `set-partitions`
+and a purge during a reindex; reopening and recovering a cluster that grew from 4 to 64 partitions; and analyzer revisions through backups, exports and loads.
+
+## Finds
+
+| Find | State |
+|---|---|
+| `bin/tidemark reindex` always crashed, for lack of the vector module. No test uses the launcher's JVM options for it. | Fixed in `240bef5c` |
+| A reindex step that a paused broker ran late could copy an older state over a newer one. Found by reading, and not reproduced. | Fixed in `afe979e0` |
+| `delete --filter` with a misspelled field under `not` deleted all 5,001 documents without a warning. | Fixed in `34e88bd1`, with a test |
+| A `reindex` that is killed in its catch-up can still switch, because its broker finishes the step. The manual denied that. | Documented |
+| In run 4, a log node exited without a message 0.3 s after a pause. The shell that had started the run ended within 3 ms of the resumption, which suggests a signal. | Unexplained; 30 more pauses did not repeat it. The check now prints a restarted node's exit status. |
+
+Run 1 also reported a refused `PUT`, which was the check's mistake. Two more histories were lost before their check, to a bug in the harness and to my own timeout.
+
+## Second reading of changed tests
+
+| Test | Verdict |
+|---|---|
+| `SegmentLossTest`, for three scripts that used `accept-loss` | Weaker in two cases: a lost index file of patched documents beside an older lost text file, and versions of patches around a lost segment. Both are now in it and in `SalvageTest`, and pass. |
+| `ShardComparisonTest` | As strict, with `replaysNothingAcrossALossOfAnEarlierRelease`. The refusal of a compacted shard is tested on files, not on a process. |
+| `DiskRestoreTest` | As strict: newer disks must be refused. It writes too little for reader runs, which `DeltaCheckpointTest` covers. |
+| `StoreFaultSimulationTest`, the check after seed 191 | As strict for the promise: a checkpoint that follows a segment's damage cannot repair it. Seed 191 is not among the defaults. |
+| `DamagedStoreTest`, `SearchSemanticsTest`, `DocumentationExamplesTest` | As strict. Their changed expectations follow documented changes. |
+| `UpgradeTest` | As strict, except that it ignores the `through_ts` of an empty feed page, which moves with time. |

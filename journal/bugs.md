@@ -396,7 +396,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 
 | Lead | State |
 |---|---|
-| A snippet with wrong matches, once in 17,542 reads of `verify` | **Open,** not reproduced. With `typos` and snippets of 10, the query `w421 w4 W2w151` got the snippet `W2 w11` with one match over both words. The joined token `w2w11` is one edit from the query's, so the checker may be at fault. |
+| A snippet with wrong matches, once in 17,542 reads of `verify` | A fault of the checker, by inference: the document was not kept. `typos` can correct `W2w151` to `w2w11`, which `W2 w11` gives only before a group that starts with a digit. The checker tokenized the marked text alone, and so rejected such a match. It now reads the context (`HighlightCheckerTest`). |
 | `excludedAddresses`, `recordProgress` | Not reproduced on processes; fixed from the code: [entry](bugs/recovery-bound-of-lost-member.md), [entry](bugs/restart-replay-heap.md) |
 | `proposeEntry` | Not reproduced: with both followers' disks frozen for 32 s, the leader stored one entry |
 | `reconcileMember` | Fixed: [entry](bugs/failed-vote-stops-candidate.md) |

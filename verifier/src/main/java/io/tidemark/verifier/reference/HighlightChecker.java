@@ -59,7 +59,7 @@ record HighlightChecker(ReferenceQuery query, ReferenceAnalyzer analyzer, Highli
                     || !snippet.text().equals(new String(codePoints, snippet.start(), length))) {
                 return Optional.of("has a snippet with wrong bounds or text: " + snippet);
             }
-            if (!hasValidMatches(snippet) || !marksAllAsciiTokens(text, snippet)) {
+            if (!hasValidMatches(codePoints, snippet) || !marksAllAsciiTokens(text, snippet)) {
                 return Optional.of("has a snippet with wrong matches: " + snippet);
             }
             previousEnd = snippet.end();
@@ -70,7 +70,7 @@ record HighlightChecker(ReferenceQuery query, ReferenceAnalyzer analyzer, Highli
         return Optional.empty();
     }
 
-    private boolean hasValidMatches(Highlight snippet) {
+    private boolean hasValidMatches(int[] codePoints, Highlight snippet) {
         int previousEnd = snippet.start();
         for (Highlight.Match match : snippet.matches()) {
             if (match.start() < previousEnd || match.end() <= match.start() || match.end() > snippet.end()) {
@@ -78,12 +78,27 @@ record HighlightChecker(ReferenceQuery query, ReferenceAnalyzer analyzer, Highli
             }
             String marked =
                     snippet.text().substring(snippet.getCharIndex(match.start()), snippet.getCharIndex(match.end()));
-            if (!isClipped(match) && !hasQueryToken(marked)) {
+            if (!isClipped(match) && !hasQueryToken(marked) && !isMatchInAsciiContext(codePoints, match)) {
                 return false;
             }
             previousEnd = match.end();
         }
         return !snippet.matches().isEmpty();
+    }
+
+    /** A variant, such as a code in groups, can depend on the words around it. */
+    private boolean isMatchInAsciiContext(int[] codePoints, Highlight.Match match) {
+        int start = match.start();
+        while (start > 0 && codePoints[start - 1] <= 0x7F) {
+            start--;
+        }
+        int end = match.start();
+        while (end < codePoints.length && codePoints[end] <= 0x7F) {
+            end++;
+        }
+        BitSet expected = findAsciiMatches(new String(codePoints, start, end - start));
+        int offset = match.start() - start;
+        return expected.previousClearBit(offset) == offset - 1 && expected.nextClearBit(offset) == match.end() - start;
     }
 
     private boolean hasOmittedMatch(String text, List<Highlight> snippets) {

@@ -142,6 +142,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Latency at light load](operation-latency.md)
 - [Scaling to 400 readers](scaling.md)
 - [Runs of earlier releases on 8 to 400 readers](scaling-of-0.3.0.md)
+- [The performance of release 0.3.0](performance-of-0.3.0.md)
 - [400 readers at the target's rate](full-rate.md)
 - [3 billion documents on 400 readers](full-corpus.md)
 - [The three failures at scale](three-failures.md)

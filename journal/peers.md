@@ -134,7 +134,7 @@ Not measured: `tenants`, 10M documents, and default recall with float vectors.
 ## Three alternating runs: 13x
 
 Commit `23de93b`, seed 11, servers on 8 vCPUs and the replayer on 8 others of a busy machine, 45 s trials.
-[The figures](../docs/performance.md#against-peers) give pairs of 16.4, 10.2 and 14.6 at the recall gate. Tidemark's passing
+[The figures](performance-of-0.3.0.md#against-peers) give pairs of 16.4, 10.2 and 14.6 at the recall gate. Tidemark's passing
 trials used 5.2 to 6.0 cores, so latency limited it before CPU did. One trial at 1,360 queries/s also refused over 1% of its
 writes; we did not find out why.
 
@@ -154,7 +154,7 @@ These experiments on one 8-core machine changed nothing in the product:
 
 ## Both workloads again: 15.7x to 28x, and 11x
 
-Commit `96cd391`, seed 23; [the figures](../docs/performance.md#against-peers) replace those of `23de93b` (1,360, 1,209 and 1,530 against
+Commit `96cd391`, seed 23; [the figures](performance-of-0.3.0.md#against-peers) replace those of `23de93b` (1,360, 1,209 and 1,530 against
 83, 118 and 105). The machine differs, so the rise is not all ours. The changes in between are the removal of the second scan and the
 last rounds in [vector-lane.md](vector-lane.md) and [keyword-lane.md](keyword-lane.md).
 

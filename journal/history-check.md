@@ -37,7 +37,7 @@ The feed cannot resolve unknown writes, because a switch expires its last positi
 
 ## Runs
 
-No run had a lost write or a wrong answer. Runs 1 to 8 used builds from the first with `reindex` to `b8ec9854`, runs 9 to 11 `371b92c8`, and run 12 `e15f6a42`.
+No run had a lost write or a wrong answer. Runs 1 to 8 used builds from the first with `reindex` to `b8ec9854`, runs 9 to 11 `371b92c8`, and runs 12 to 14 `e15f6a42`.
 Options start with `--`; `documents` is the size of each collection.
 
 | Run | Options | Acknowledged writes | Checked searches | Switches | Faults |
@@ -54,11 +54,13 @@ Options start with `--`; `documents` is the size of each collection.
 | 10 | `writers 24`, `write-timeouts-ms 150 5000 5000`; 25 partitions | 24,896 | 16,736 | 10 | 18 |
 | 11 | `dev` | 6,911 | 4,939 | 5 | 4 |
 | 12 | `documents 2000`; 24 partitions | 5,499 | 4,259 | 3 | 7 |
-| All | | 157,786 | 104,572 | 67 | 82 |
+| 13 | `steps killed_reindex,killed_reindex,bulk_load` | 8,096 | 5,840 | 8 | 2 |
+| 14 | `steps killed_reindex`, `documents 10000` | 3,565 | 2,882 | 3 | 0 |
+| All | | 169,447 | 113,294 | 78 | 84 |
 
-Conditions and `delete` are in runs 5 to 12. Mean recall of approximate vector searches was at least 0.9988 in each run. Outside faults, about 50 requests
+Conditions are in runs 5 to 14, and `delete` in runs 6, 8, 10 and 11. Mean recall of approximate vector searches was at least 0.9988 in each run. Outside faults, about 50 requests
 at most of a run with the usual timeouts were refused or late, and 119 in run 5, on overloaded cores. In runs 3 and 8, with short timeouts, about 3% of the writes failed.
-All 15 killed reindexes still switched, so a kill that leaves the old collection is not covered. No bulk load was killed.
+Of 26 killed reindexes, 23 still switched; the 3 that run 14 killed while they built segments left the old collection. Only one bulk load was killed, as it started.
 
 As a control, a build that published the copy without its condition lost 4 acknowledged writes in its first switch, and the checker reported each.
 

@@ -169,6 +169,15 @@ class Operator:
             self.recover_backup(self.finish_command(*backup), collection)
 
     def run_killed_reindex(self):
+        """A broker usually finishes the switch after a kill in the catch-up, so the first kill comes earlier."""
+        process, event = self.start_command("reindex", "--collection", self.generator.choice(COLLECTIONS))
+        output_file = Path(event["output_file"])
+        while process.poll() is None and "Indexed" not in output_file.read_text():
+            time.sleep(0.01)
+        process.kill()
+        self.finish_command(process, event)
+        for name in COLLECTIONS:
+            self.recorder.record_until_success("describe", name, None)
         self.run_reindex(["kill"])
 
     def run_damage(self):

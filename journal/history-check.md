@@ -37,7 +37,7 @@ The feed cannot resolve unknown writes, because a switch expires its last positi
 
 ## Runs
 
-No run had a lost write or a wrong answer. Runs 1 to 8 used builds from the first with `reindex` to `b8ec9854`, runs 9 to 11 `371b92c8`, and runs 12 to 14 `e15f6a42`.
+No run had a lost write or a wrong answer. Runs 1 to 8 used builds from the first with `reindex` to `b8ec9854`, runs 9 to 11 `371b92c8`, runs 12 to 14 `e15f6a42`, and the last two `22b96699`.
 Options start with `--`; `documents` is the size of each collection.
 
 | Run | Options | Acknowledged writes | Checked searches | Switches | Faults |
@@ -56,9 +56,11 @@ Options start with `--`; `documents` is the size of each collection.
 | 12 | `documents 2000`; 24 partitions | 5,499 | 4,259 | 3 | 7 |
 | 13 | `steps killed_reindex,killed_reindex,bulk_load` | 8,096 | 5,840 | 8 | 2 |
 | 14 | `steps killed_reindex`, `documents 10000` | 3,565 | 2,882 | 3 | 0 |
-| All | | 169,447 | 113,294 | 78 | 84 |
+| 15 | `dev` | 3,032 | 2,624 | 2 | 3 |
+| 16 | `documents 2000` | 4,033 | 3,198 | 1 | 3 |
+| All | | 176,512 | 119,116 | 81 | 90 |
 
-Conditions are in runs 5 to 14, and `delete` in runs 6, 8, 10 and 11. Mean recall of approximate vector searches was at least 0.9988 in each run. Outside faults, about 50 requests
+Conditions are in runs 5 to 16, and `delete` in runs 6, 8, 10 and 11. Mean recall of approximate vector searches was at least 0.9988 in each run. Outside faults, about 50 requests
 at most of a run with the usual timeouts were refused or late, and 119 in run 5, on overloaded cores. In runs 3 and 8, with short timeouts, about 3% of the writes failed.
 Of 26 killed reindexes, 23 still switched; the 3 that run 14 killed while they built segments left the old collection. Only one bulk load was killed, as it started.
 
@@ -77,7 +79,9 @@ and a purge during a reindex; reopening and recovering a cluster that grew from 
 | A `reindex` that is killed in its catch-up can still switch, because its broker finishes the step. The manual denied that. | Documented |
 | In run 4, a log node exited without a message 0.3 s after a pause. The shell that had started the run ended within 3 ms of the resumption, which suggests a signal. | Unexplained; 30 more pauses did not repeat it. The check now prints a restarted node's exit status. |
 
-Run 1 also reported a refused `PUT`, which was the check's mistake. Two more histories were lost before their check, to a bug in the harness and to my own timeout.
+Run 1 also reported a refused `PUT`, which was the check's mistake. So were 18 refusals in run 15, of timestamps that a graceful restart of `dev`
+had skipped, as documented. The checker allowed a skip only after a kill. It now allows one after any restart of all controllers, if the range has no
+acknowledged commit; the saved history passes that. Two more histories were lost before their check, to a bug in the harness and to my own timeout.
 
 ## Second reading of changed tests
 
@@ -88,4 +92,5 @@ Run 1 also reported a refused `PUT`, which was the check's mistake. Two more his
 | `DiskRestoreTest` | As strict: newer disks must be refused. It writes too little for reader runs, which `DeltaCheckpointTest` covers. |
 | `StoreFaultSimulationTest`, the check after seed 191 | As strict for the promise: a checkpoint that follows a segment's damage cannot repair it. Seed 191 is not among the defaults. |
 | `DamagedStoreTest`, `SearchSemanticsTest`, `DocumentationExamplesTest` | As strict. Their changed expectations follow documented changes. |
+| `HighlightChecker` of `verify` | As strict: it also accepts a match that is exactly a run of query tokens in its ASCII context. |
 | `UpgradeTest` | As strict, except that it ignores the `through_ts` of an empty feed page, which moves with time. |

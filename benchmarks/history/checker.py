@@ -4,6 +4,7 @@ import bisect
 import collections
 import itertools
 import json
+import re
 
 import numpy as np
 from clients import COLLECTIONS
@@ -122,6 +123,22 @@ class HistoryChecker:
                 commit_ts > self.get_acknowledged_ts(event["start"]), "order", "An earlier write has a later commit_ts"
             )
 
+    def is_skipped_by_restart(self, event):
+        """A restart of all controllers skips a range of timestamps, in which no write may have committed."""
+        skip = re.search(r"skips from (\d+) to (\d+)", event["response"]["error"]["message"])
+        follows_restart = any(
+            fault["fault"] != "pause"
+            and (fault["nodes"] == ["dev"] or {"log-0", "log-1", "log-2"} <= set(fault["nodes"]))
+            and -40 < fault["start"] - event["end"] < 0
+            for fault in self.events["fault"]
+        )
+        return (
+            skip
+            and follows_restart
+            and int(skip[1]) < event["request"]["snapshot_ts"] < int(skip[2])
+            and not any(int(skip[1]) < commit_ts < int(skip[2]) for _, commit_ts in self.acknowledgments)
+        )
+
     def check_refusal(self, event):
         request = event["request"] or {}
         if event["status"] == 410:
@@ -129,13 +146,7 @@ class HistoryChecker:
             require(position_ts, "switch", f"A fresh read failed with {event['response']}")
             latest_ts = self.get_acknowledged_ts(event["end"] + 15)
             is_replaced = any(position_ts < ts <= latest_ts for ts in self.generations[event["collection"]])
-            follows_restart = any(
-                f["fault"] in ("kill_all", "kill_role") and -40 < f["start"] - event["end"] < 0
-                for f in self.events["fault"]
-            )
-            is_skipped = (
-                follows_restart and "snapshot_ts" in request and "skip" in event["response"]["error"]["message"]
-            )
+            is_skipped = "snapshot_ts" in request and self.is_skipped_by_restart(event)
             require(
                 is_replaced or is_skipped or latest_ts - position_ts > RETENTION_US,
                 "P5",

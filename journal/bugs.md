@@ -467,6 +467,17 @@ It found these, and the first four are fixed:
 - A load of 300,000 rows of 1 kB with one id exited with a stack trace in a heap of 256 MiB.
 - Open, seen once: 1 of 29 searches failed 2 to 5 s after the kill of a log node. The error was not recorded, and a second run with logging had no such failure.
 
+## Scripts that need a deleted procedure
+
+| Script | Procedure | Replacement |
+|---|---|---|
+| `accepted_loss_client_versions`, `repair_after_loss_deletes_documents` | `accept-loss` | `SegmentLossTest`, `SalvageTest` |
+| `pinned_log_repair_undoes_loss` | That, and a return to a backup beside newer log disks | `SegmentLossTest`, `ShardComparisonTest` |
+| `restore_keeps_reader_runs` | A return to a backup beside newer reader disks | `DiskRestoreTest`, `DeltaCheckpointTest` |
+
+[A second reader](history-check.md#second-reading-of-changed-tests) compared them. `SegmentLossTest.rebuildsTheHistoryThatFollowsALossOfAnEarlierRelease` fails if an earlier
+release's loss blocks every rebuild of its partition.
+
 ## Documents
 
 D1 to D11 are settled, D8 in the documents alone. D5 [assumes ECC memory](verify-once.md). Some tests and limits are

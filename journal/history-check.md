@@ -85,6 +85,8 @@ acknowledged commit; the saved history passes that. Two more histories were lost
 
 ## Second reading of changed tests
 
+The check's own allowance for timestamps that a restart skips had a second reader too: it needs a restart of all controllers, and no acknowledged commit in the range.
+
 | Test | Verdict |
 |---|---|
 | `SegmentLossTest`, for three scripts that used `accept-loss` | Weaker in two cases: a lost index file of patched documents beside an older lost text file, and versions of patches around a lost segment. Both are now in it and in `SalvageTest`, and pass. |

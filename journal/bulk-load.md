@@ -85,3 +85,17 @@ One profile of the command, before the merge was parallel:
 The nodes' compiler options for kernels changed nothing (66 against 67, one run each). The merge now writes its components at once, and assigns vectors to lists
 on all threads; that gain was not timed. By the profile, 5.4 µs a row stay serial. For 30M documents that **predicts** a speed-up from 4 to 28 cores of about 5 with
 8 partitions and 3 with 2, if the disk keeps up. Merging terms by range and overlapping the rows file would raise both.
+
+### On 32 cores
+
+Commit `37c746d3`, on a virtual machine of its own with Zen 3 cores. "Steal" is the time for which all cores together waited for the host. The first six runs were simultaneous.
+
+| Command | Documents; partitions | Cores | Steal, s | Seconds | Core-µs a document |
+|---|---|--:|--:|---|---|
+| `import` of 0.5.0 | 2M; 2 | 4 | 15 | 110; 108; 109 | 221; 220; 220 |
+| `bulk-load` | 2M; 2 | 4 | 15 | 64; 67; 67 | 114; 115; 116 |
+| `bulk-load` | 30M; 8 | 4 | 0 | 289 | 36 |
+| `bulk-load` | 30M; 8 | 28 | 78 | 147 | 67 |
+
+The prediction was wrong: the speed-up is **1.96**. The 28 cores took 1.8 times the CPU time, and fewer than 14 were busy on average. Both times include the readers' downloads.
+At 2M documents the load needs 1.9 times less CPU than the import, which was not run at 30M.

@@ -174,3 +174,56 @@ No sampled answer was wrong.
 
 The median CPU time a query fell to 0.80 of the earlier commit's on both rows, and the median p50 rose by about 1 ms. The corpus is a quarter of the
 standard one, and the trials are too short for a steady state: on `whole-corpus` each earlier trial had one merge, and each later one none.
+
+## Before release 0.6.0
+
+A virtual machine of its own with the same CPU type, plain HTTP, 1M documents. No sampled answer of a finished run was wrong.
+All commits precede `e15f6a42`, which returned to the fixed read limit.
+
+### Against 0.3.0
+
+The versions alternated, with both rows side by side. `--time-limit` was 380 s, and 410 s for `real-text` on `371b92c8`, whose trials start later.
+That allowed one to four full trials, so **most goodputs are known only to within 10% to 21%, and three are lower bounds.**
+
+| Seed | Commit | Host wait, s | Row | Goodput | Failed at | p50; p99 | Core-µs: all | Vector | Keyword | Broker | Log | Indexer | Recall 10; 100 |
+|--:|---|--:|---|--:|--:|---|--:|--:|--:|--:|--:|--:|---|
+| 711 | 0.3.0 | 7 | whole-corpus | 1252 | 1371 | 61; 124 | 4316 | 2486 | 711 | 723 | 309 | 86 | 1.000; .969 |
+| | | | real-text | 1140 | none | 58; 122 | 5169 | 2418 | 1427 | 811 | 350 | 163 | .995; .976 |
+| | 371b92c8 | 6 | whole-corpus | 1814 | 2196 | 34; 71 | 3120 | 1321 | 857 | 520 | 263 | 160 | .991; .940 |
+| | | | real-text | 1850 | none | 45; 149 | 3744 | 1167 | 1517 | 523 | 274 | 263 | .991; .955 |
+| 712 | 0.3.0 | 2 | whole-corpus | 1602 | 1770 | 68; 139 | 3779 | 2243 | 641 | 615 | 217 | 64 | .997; .967 |
+| | | | real-text | 1336 | 1403 | 61; 119 | 4603 | 2190 | 1271 | 702 | 288 | 153 | 1.000; .972 |
+| | 371b92c8 | 4 | whole-corpus | 2197 | 2417 | 43; 91 | 2820 | 1182 | 832 | 472 | 232 | 101 | .991; .948 |
+| | | | real-text | 1570 | 1728 | 33; 92 | 3788 | 1183 | 1486 | 557 | 293 | 268 | .998; .950 |
+| 713 | 0.3.0 | **91** | whole-corpus | 1240 | 1364 | 62; 118 | 4468 | 2493 | 766 | 745 | 316 | 148 | .998; .965 |
+| | | | real-text | 879 | 967 | 50; 96 | 5475 | 2507 | 1468 | 903 | 445 | 153 | .997; .979 |
+| | 371b92c8 | **37** | whole-corpus | 2184 | 2403 | 50; 140 | 3054 | 1247 | 895 | 501 | 249 | 163 | .995; .945 |
+| | | | real-text | 1542 | none | 40; 125 | 4251 | 1331 | 1693 | 621 | 338 | 268 | .987; .954 |
+
+The pairs' ratios are 1.45, 1.37 and 1.76 on `whole-corpus`, and 1.62, 1.18 and 1.75 on `real-text`. **Both rows miss the required 2.** The host disturbed the third pair,
+0.3.0 more than `371b92c8`. Part of the gain may come from the lower recall.
+
+### Single pairs
+
+Both versions ran at the same time, on 16 CPUs each.
+
+| Row | Seed | Host wait, s | Commit | Goodput | Failed at | Core-µs: all | Vector | Keyword | Broker | Log | Indexer | Recall 10; 100 |
+|---|--:|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| whole-corpus | 701 | 24 | 0.5.0 | 785 | 804 | 9261 | 4928 | 2238 | 1199 | 679 | 217 | .993; .945 |
+| | | | 37c746d3 | 2222 | 2455 | 2973 | 1246 | 906 | 479 | 241 | 101 | .991; .940 |
+| 200-partitions | 702 | 3 | 0.3.0 | 187 | 227 | 26765 | 12749 | 7587 | 2171 | 2496 | 1762 | 1.000; 1.000 |
+| | | | 1225fbfc | 565 | 579 | 11106 | 4148 | 4325 | 1127 | 835 | 671 | .996; .975 |
+
+The ratio on 200 partitions is 3.0, or 2.2 against the 253 of the [baselines](#baselines). A pair on `tenants` (host wait 5 s) was stopped after 440 s **without a result**:
+0.3.0 had failed full trials at 5,216, 4,741 and 3,918 queries/s, and `1225fbfc` its only one, at 5,110.
+
+With `--quick --seed 703 --warm-up 45s --duration 25s`:
+
+| Row, rate | Host wait, s | Commit | p50; p99 | Core-µs: all | Vector | Keyword | Broker | Log | Indexer |
+|---|--:|---|---|--:|--:|--:|--:|--:|--:|
+| whole-corpus, 1,800 | 23 | 37c746d3 | 35; 73 | 3230 | 1275 | 922 | 609 | 295 | 130 |
+| | | 76db9df9 | 34; 127 | 3196 | 1279 | 884 | 620 | 304 | 110 |
+| real-text, 1,100 | 9 | 37c746d3 | 29; 61 | 5060 | 1617 | 1869 | 879 | 485 | 211 |
+| | | 76db9df9 | 20; 48 | 4420 | 1605 | 1469 | 757 | 404 | 185 |
+
+`whole-corpus` did not change. On `real-text`, the warm-up of `76db9df9` ended 47 s later, so its trial ran after the other's; that may explain a part of its 13%.

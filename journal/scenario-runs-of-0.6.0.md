@@ -59,11 +59,3 @@ The other 4,625 came in 12 s for which the CPU sampler has no data, so the machi
 | Queries/s | 4,000 | 8,000 | 12,000 | 3,400 |
 |---|---|---|---|---|
 | Result | 215 refused; p50 54 ms, p99 712; 3.6 core-ms | 26% failed, mostly in the replayer | 51% failed | None refused; 42 and 427 ms; 3.9 core-ms |
-
-`cbb9304e` ran four consecutive trials with 10 s of steal. The replayer itself refused most of the failed queries at 8,000 and 12,000.
-
-| Queries/s | 4,000 | 8,000 | 12,000 | 3,400 |
-|---|--:|--:|--:|--:|
-| Failed | 0.5% | 26% | 51% | 0 |
-| p99, ms | 712 | | | 427 |
-| Broker core-ms a query | 3.6 | 3.3 | 3.4 | 3.9 |

@@ -35,7 +35,7 @@
 
   <properties>
     <!-- The release. VersionTest checks its one copy, in clients/python/pyproject.toml. -->
-    <revision>0.6.0</revision>
+    <revision>0.7.0</revision>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- One test class of a module, and so one cluster, for every 8 cores. -->

@@ -8,7 +8,7 @@ patches:
     target: { kind: StatefulSet }
 images:
   # Edit: the image that you built from deploy/Dockerfile.
-  - { name: tidemark, newName: registry.example/tidemark, newTag: 0.6.0 }
+  - { name: tidemark, newName: registry.example/tidemark, newTag: 0.7.0 }
 configMapGenerator:
   - name: tidemark-cluster
     # A change must not restart all roles at once.

@@ -66,7 +66,7 @@ final class LogFixture implements AutoCloseable {
                 .get();
     }
 
-    private static NodeContext openNode() throws IOException {
+    static NodeContext openNode() throws IOException {
         int port = ReservedPorts.reservePort();
         return new NodeContext(new NodeConfig(
                 "node-" + port,

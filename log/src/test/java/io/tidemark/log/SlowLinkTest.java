@@ -6,6 +6,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.node.NodeContext;
 import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.TcpProxy;
 import java.io.IOException;
@@ -29,22 +30,25 @@ class SlowLinkTest {
     private final WriteRecord record = TestRecords.buildRecord(1, "large", 7 << 20, 0);
     private final Map<String, TcpProxy> proxies = new HashMap<>();
     private LogFixture log;
+    private NodeContext slowNode;
     private RemoteLogClient slowClient;
 
     @BeforeEach
     void startLog() throws IOException {
         log = new LogFixture();
+        slowNode = LogFixture.openNode();
         for (String address : log.addresses) {
             proxies.put(address, new TcpProxy(address));
             proxies.get(address).setBytesPerSecond(1 << 20);
+            slowNode.redirectChannel(address, proxies.get(address).getAddress());
         }
-        slowClient = new RemoteLogClient(
-                address -> log.nodes.getFirst().getChannel(proxies.get(address).getAddress()), log.controller);
+        slowClient = new RemoteLogClient(slowNode, log.controller);
     }
 
     @AfterEach
     void stopLog() throws IOException {
         slowClient.close();
+        slowNode.close();
         for (TcpProxy proxy : proxies.values()) {
             proxy.close();
         }

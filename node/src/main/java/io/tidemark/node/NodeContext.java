@@ -29,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,7 @@ public final class NodeContext implements AutoCloseable {
                 .workerEventLoopGroup(NetworkLoop.getGroup())
                 .channelType(NetworkLoop.getServerChannelType())
                 .fallbackHandlerRegistry(namespace.restrictServices(services))
+                .intercept(RecipientCheck.createServerInterceptor(config.getAddress()))
                 .directExecutor()
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
@@ -130,9 +132,7 @@ public final class NodeContext implements AutoCloseable {
 
     /** Returns the shared channel to {@code host:port}. Call it again for each retry: that shortens gRPC's backoff. */
     public ManagedChannel getChannel(String address) {
-        ManagedChannel channel = channels.computeIfAbsent(
-                address,
-                key -> configureChannel(key, credentials).intercept(namespace).build());
+        ManagedChannel channel = channels.computeIfAbsent(address, key -> openPeerChannel(key, key));
         ReconnectBackoff backoff = backoffs.computeIfAbsent(address, _ -> new ReconnectBackoff());
         ConnectivityState state = channel.getState(false);
         if (state == ConnectivityState.READY || state == ConnectivityState.IDLE) {
@@ -144,10 +144,18 @@ public final class NodeContext implements AutoCloseable {
         return channel;
     }
 
+    private ManagedChannel openPeerChannel(String recipient, String connectionAddress) {
+        Runnable reconnect =
+                () -> Objects.requireNonNull(channels.get(recipient)).enterIdle();
+        return configureChannel(connectionAddress, credentials)
+                .intercept(namespace, new RecipientCheck(recipient, reconnect))
+                .build();
+    }
+
     /** Sends later calls for {@code address} to {@code proxyAddress}, and cancels the running ones. */
     @VisibleForTesting
     public void redirectChannel(String address, String proxyAddress) {
-        ManagedChannel previous = channels.put(address, getChannel(proxyAddress));
+        ManagedChannel previous = channels.put(address, openPeerChannel(address, proxyAddress));
         if (previous != null) {
             previous.shutdownNow();
         }

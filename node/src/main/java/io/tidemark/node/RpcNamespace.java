@@ -15,6 +15,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import io.tidemark.api.cluster.ClusterId;
+import io.tidemark.api.cluster.Release;
 import io.tidemark.api.proto.IdentityGrpc;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -32,10 +33,11 @@ public final class RpcNamespace implements ClientInterceptor {
     private static final String IDENTITY_METHOD =
             IdentityGrpc.getGetIdentityMethod().getFullMethodName();
     private static final Pattern PREFIXED_METHOD = Pattern.compile("(" + ClusterId.REGEX + ")\\.(.*)");
-    /** Change it when a message changes its meaning. Release 0.4.0 sends none. */
-    private static final String PROTOCOL_PREFIX = "v2.";
-
+    private static final Pattern VERSIONED_METHOD = Pattern.compile("v([0-9]{1,9})\\.(.*)");
+    private static final String PROTOCOL_PREFIX = "v" + Release.PROTOCOL_VERSION + ".";
     private static final String REFUSAL_PREFIX = "Cluster ids differ: ";
+    /** Servers of releases 0.5.0 and 0.6.0 send it too. */
+    private static final String RELEASE_REFUSAL_TEXT = "run incompatible releases";
 
     private final RateLimiter warningRate = RateLimiter.create(0.1);
     private volatile @Nullable ClusterId clusterId;
@@ -83,20 +85,28 @@ public final class RpcNamespace implements ClientInterceptor {
     HandlerRegistry restrictServices(HandlerRegistry services) {
         return new HandlerRegistry() {
             @Override
-            public @Nullable ServerMethodDefinition<?, ?> lookupMethod(String name, @Nullable String authority) {
+            public ServerMethodDefinition<?, ?> lookupMethod(String name, @Nullable String authority) {
                 Matcher prefixed = PREFIXED_METHOD.matcher(name);
                 ClusterId callerId = prefixed.matches() ? new ClusterId(prefixed.group(1)) : null;
                 ClusterId ownId = clusterId;
                 if (!Objects.equals(callerId, ownId) && !name.equals(IDENTITY_METHOD)) {
-                    return createRefusal(describeIdMismatch(callerId, ownId));
+                    return createRefusal(Status.UNAVAILABLE, describeIdMismatch(callerId, ownId));
                 }
                 if (callerId == null) {
-                    return services.lookupMethod(name, authority);
+                    return findService(name);
                 }
-                return prefixed.group(2).startsWith(PROTOCOL_PREFIX)
-                        ? services.lookupMethod(prefixed.group(2).substring(PROTOCOL_PREFIX.length()), authority)
-                        : createRefusal(
-                                "The caller and the server run incompatible releases; upgrade all nodes together");
+                Matcher versioned = VERSIONED_METHOD.matcher(prefixed.group(2));
+                int callerVersion =
+                        versioned.matches() ? Integer.parseInt(versioned.group(1)) : Release.NO_PROTOCOL_VERSION;
+                return callerVersion == Release.PROTOCOL_VERSION
+                        ? findService(versioned.group(2))
+                        : createRefusal(Status.UNAVAILABLE, Release.describeMismatch(callerVersion));
+            }
+
+            /** gRPC would refuse a missing method before {@link RecipientCheck} has seen the call. */
+            private ServerMethodDefinition<?, ?> findService(String name) {
+                ServerMethodDefinition<?, ?> method = services.lookupMethod(name);
+                return method != null ? method : createRefusal(Status.UNIMPLEMENTED, "Method not found: " + name);
             }
         };
     }
@@ -110,8 +120,8 @@ public final class RpcNamespace implements ClientInterceptor {
                         + (callerId == null ? "none (release 0.3.0)" : callerId);
     }
 
-    private ServerMethodDefinition<?, ?> createRefusal(String description) {
-        Status status = Status.UNAVAILABLE.withDescription(description);
+    private ServerMethodDefinition<?, ?> createRefusal(Status code, String description) {
+        Status status = code.withDescription(description);
         // No message is read, so any method descriptor serves.
         return ServerMethodDefinition.create(IdentityGrpc.getGetIdentityMethod(), (call, _) -> {
             reportRefusal("from " + call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR), status);
@@ -122,8 +132,10 @@ public final class RpcNamespace implements ClientInterceptor {
 
     private void reportRefusal(String peer, Status status) {
         String description = status.getDescription();
-        if (description != null && description.startsWith(REFUSAL_PREFIX) && warningRate.tryAcquire()) {
-            LOG.warn("A call {} was refused. {}", peer, description);
+        if (description != null
+                && (description.startsWith(REFUSAL_PREFIX) || description.contains(RELEASE_REFUSAL_TEXT))
+                && warningRate.tryAcquire()) {
+            LOG.warn("A call {} was refused. {}. This process runs release {}", peer, description, Release.VERSION);
         }
     }
 }

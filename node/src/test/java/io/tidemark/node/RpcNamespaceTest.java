@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class RpcNamespaceTest {
     @Test
-    void aCallOfRelease040ReachesNoHandler() {
+    void aCallOfAnotherProtocolVersionReachesNoHandler() {
         ClusterId clusterId = ClusterId.fromCursorKey(ByteString.copyFromUtf8("key"));
         List<String> handledNames = new ArrayList<>();
         HandlerRegistry registry = new RpcNamespace(clusterId).restrictServices(new HandlerRegistry() {
@@ -24,7 +24,9 @@ class RpcNamespaceTest {
         });
 
         registry.lookupMethod(clusterId + ".tidemark.Reader/Old");
-        registry.lookupMethod(clusterId + ".v2.tidemark.Reader/Current");
+        registry.lookupMethod(clusterId + ".v2.tidemark.Reader/Release060");
+        registry.lookupMethod(clusterId + ".v3.tidemark.Reader/Current");
+        registry.lookupMethod(clusterId + ".v30.tidemark.Reader/Later");
 
         assertThat(handledNames).containsExactly("tidemark.Reader/Current");
     }

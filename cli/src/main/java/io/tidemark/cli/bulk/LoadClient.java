@@ -1,5 +1,6 @@
 package io.tidemark.cli.bulk;
 
+import io.tidemark.api.cluster.Release;
 import io.tidemark.api.proto.LoadStatus;
 import io.tidemark.api.proto.UpdateLoad;
 import io.tidemark.client.Json;
@@ -25,12 +26,16 @@ record LoadClient(TidemarkClient client) {
                         "load_id",
                         Objects.requireNonNullElseGet(
                                 request.loadId(), () -> UUID.randomUUID().toString()));
-        return sendRequest(Json.MAPPER.createObjectNode().set("start", start));
+        return sendRequest(createRequest().set("start", start));
     }
 
     LoadStatus updateLoad(UpdateLoad update) throws IOException {
-        return sendRequest(
-                Json.MAPPER.createObjectNode().put("update", Base64.getEncoder().encodeToString(update.toByteArray())));
+        return sendRequest(createRequest().put("update", Base64.getEncoder().encodeToString(update.toByteArray())));
+    }
+
+    /** The broker expects the version first, before any field whose meaning depends on it. */
+    private static ObjectNode createRequest() {
+        return Json.MAPPER.createObjectNode().put("protocol_version", Release.PROTOCOL_VERSION);
     }
 
     private LoadStatus sendRequest(JsonNode request) throws IOException {

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.cluster.Release;
 import io.tidemark.api.proto.LoadPhase;
 import io.tidemark.api.proto.LoadStatus;
 import io.tidemark.api.proto.UpdateLoad;
@@ -156,7 +157,7 @@ class OpenApiTest {
                 .setWorkerId(1)
                 .build();
         callOperation(
-                "update_load", "", "{'update': '" + Base64.getEncoder().encodeToString(update.toByteArray()) + "'}");
+                "update_load", "", "{'update': '" + Base64.getEncoder().encodeToString(update.toByteArray()) + "'");
         callOperation("set_indexing", "", "{'paused': false}");
         callOperation("drain_node", "", "{'node': '" + reader + "', 'draining': false}");
         callOperation("list_losses", "", "");
@@ -227,7 +228,7 @@ class OpenApiTest {
 
     private void reindexEmptyCollection() {
         callOperation("create_collection", "empty", "{}");
-        LoadStatus load = updateLoad("{'start': {'collection': 'empty', 'replace': true, 'reindex': true}}");
+        LoadStatus load = updateLoad("'start': {'collection': 'empty', 'replace': true, 'reindex': true}");
         while (load.getPhase() != LoadPhase.LOAD_PUBLISHING) {
             UpdateLoad.Builder update = UpdateLoad.newBuilder()
                     .setCollectionId(load.getCollection().getId())
@@ -239,7 +240,7 @@ class OpenApiTest {
                         .setIndex(index)
                         .setIsFinished(true);
             }
-            load = updateLoad("{'update': '"
+            load = updateLoad("'update': '"
                     + Base64.getEncoder().encodeToString(update.build().toByteArray()) + "'}");
         }
         callOperation(
@@ -251,7 +252,8 @@ class OpenApiTest {
                                 load.getCollection().getCreatedTs()));
     }
 
-    private LoadStatus updateLoad(String body) {
+    private LoadStatus updateLoad(String action) {
+        String body = "{'protocol_version': %d, %s}".formatted(Release.PROTOCOL_VERSION, action);
         String status = callOperation("update_load", "", body).get("status").asString();
         return Assertions.assertDoesNotThrow(
                 () -> LoadStatus.parseFrom(Base64.getDecoder().decode(status)));

@@ -10,7 +10,7 @@ import io.tidemark.controller.proto.ViewUpdate;
 
 /** The encoding of Raft entries and snapshots. The Raft storage checksums both. */
 public final class StoredFormat {
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
     /** Written by releases 0.3.0 and 0.4.0. */
     private static final int LEGACY_VERSION = 1;
 

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The objects {@code catalog-<timestamp>}: a CRC-32C and a {@link Checkpoint}. */
 public final class Checkpoints {
-    public static final int FORMAT_VERSION = 1;
+    /** Releases up to 0.6.0 write version 1, and refuse any other. Later versions only add fields. */
+    public static final int FORMAT_VERSION = 2;
+
     private static final String KEY_PREFIX = "catalog-";
 
     private Checkpoints() {}
@@ -49,9 +51,9 @@ public final class Checkpoints {
             return null;
         }
         Checkpoint checkpoint = Checkpoint.parseFrom(content);
-        if (checkpoint.getFormatVersion() != FORMAT_VERSION) {
-            throw new IOException(
-                    key + " has format version " + checkpoint.getFormatVersion() + "; expected " + FORMAT_VERSION);
+        if (checkpoint.getFormatVersion() < 1 || checkpoint.getFormatVersion() > FORMAT_VERSION) {
+            throw new IOException(key + " has format version " + checkpoint.getFormatVersion()
+                    + "; this release reads 1 to " + FORMAT_VERSION);
         }
         return checkpoint;
     }

@@ -7,6 +7,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.Release;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CreateCollection;
@@ -82,6 +83,7 @@ record LoadRoutes(ControllerClient controller) {
 
     private Function<Deadline, LoadStatus.Builder> readAction(JsonInput input) {
         Function<Deadline, LoadStatus.Builder> action = null;
+        checkProtocolVersion(input);
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
             action = switch (name) {
                 case "start" -> readStart(input);
@@ -96,6 +98,16 @@ record LoadRoutes(ControllerClient controller) {
             throw JsonInput.createFailure("'start' or 'update' is required; use `tidemark bulk-load`");
         }
         return action;
+    }
+
+    /** A worker writes segments itself, so one of another release would ignore settings that it does not know. */
+    private static void checkProtocolVersion(JsonInput input) {
+        int version = "protocol_version".equals(input.readFieldName())
+                ? input.readOptionalInteger(0, Integer.MAX_VALUE, Release.NO_PROTOCOL_VERSION)
+                : Release.NO_PROTOCOL_VERSION;
+        if (version != Release.PROTOCOL_VERSION) {
+            throw JsonInput.createFailure(Release.describeMismatch(version));
+        }
     }
 
     private Function<Deadline, LoadStatus.Builder> readStart(JsonInput input) {

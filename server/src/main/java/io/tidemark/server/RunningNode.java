@@ -8,6 +8,7 @@ import io.tidemark.broker.Broker;
 import io.tidemark.controller.ControllerServer;
 import io.tidemark.controller.RemoteControllerClient;
 import io.tidemark.indexer.Indexer;
+import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.log.LogServer;
 import io.tidemark.log.RemoteLogClient;
 import io.tidemark.node.NodeConfig;
@@ -42,13 +43,21 @@ public final class RunningNode {
     /** The roles that store documents in caches. */
     private final List<AutoCloseable> cacheWriters;
 
+    private final @Nullable VerifiedStore store;
+    /** Deletes the caches of other roles. */
+    private final Thread cacheCleaner;
+
     private final @Nullable Broker broker;
 
     private RunningNode(
             NodeConfig config,
             RemoteControllerClient controller,
             List<AutoCloseable> cacheWriters,
+            @Nullable VerifiedStore store,
+            Thread cacheCleaner,
             @Nullable Broker broker) {
+        this.store = store;
+        this.cacheCleaner = cacheCleaner;
         this.broker = broker;
         this.config = config;
         this.controller = controller;
@@ -87,11 +96,13 @@ public final class RunningNode {
         }
         RemoteControllerClient controller = RemoteControllerClient.connect(context);
         controller.addReportContributor(raftHost::addReports);
+        UnusedCaches unusedCaches = new UnusedCaches(context.getConfig().dataDirectory(), roles, controller);
+        controller.addReportContributor(unusedCaches::fillReport);
         IndexMemory.configureBudget(context.getConfig(), sharesCores, controller);
         handshake.confirmCluster(controller);
         RollbackGuard rollbackGuard = new RollbackGuard(context.getConfig(), controller);
         rollbackGuard.awaitCurrentControllers(STORE_CHECK_TIMEOUT);
-        UnusedCaches.deleteCaches(context.getConfig().dataDirectory(), roles);
+        unusedCaches.tryDeleteCaches(null);
         StoreOwnership storeOwnership = new StoreOwnership(context.getConfig(), controller);
         diskMonitor.startMonitoring(controller);
         if (roles.contains(Role.LOG)) {
@@ -99,8 +110,9 @@ public final class RunningNode {
         }
         LogClient log = new RemoteLogClient(context, controller);
         List<AutoCloseable> cacheWriters = new ArrayList<>();
+        ObjectStore store = null;
         if (isReader(roles)) {
-            ObjectStore store = storeOwnership.openForReading(STORE_CHECK_TIMEOUT, RunningNode::haltProcess);
+            store = storeOwnership.openForReading(STORE_CHECK_TIMEOUT, RunningNode::haltProcess);
             ReaderServer reader = isStandalone
                     ? ReaderServer.startWithoutWarmUp(context, controller, log, store)
                     : ReaderServer.start(context, controller, log, store);
@@ -120,10 +132,15 @@ public final class RunningNode {
         }
         // Last, because only this role waits for the object store.
         if (roles.contains(Role.INDEXER)) {
-            ObjectStore store = storeOwnership.openForWriting();
+            store = storeOwnership.openForWriting();
             cacheWriters.add(Indexer.start(context, controller, log, store));
         }
-        return new RunningNode(context.getConfig(), controller, cacheWriters, broker);
+        VerifiedStore verifiedStore = store == null ? null : new VerifiedStore(store, controller);
+        Thread cacheCleaner = Thread.ofPlatform()
+                .name("unused-caches")
+                .daemon()
+                .start(() -> unusedCaches.deleteCaches(verifiedStore));
+        return new RunningNode(context.getConfig(), controller, cacheWriters, verifiedStore, cacheCleaner, broker);
     }
 
     public boolean isReady() {
@@ -158,7 +175,10 @@ public final class RunningNode {
             for (AutoCloseable role : cacheWriters) {
                 role.close();
             }
-            UnusedCaches.deleteCaches(config.dataDirectory(), Set.of());
+            if (store != null) {
+                cacheCleaner.join();
+                new UnusedCaches(config.dataDirectory(), Set.of(), controller).deleteCaches(store);
+            }
             haltProcess(new IdentityException("--name " + config.name() + " belongs to the running node at "
                     + ownerAddress + "; give each node its own name"));
         } catch (Exception failure) {

@@ -4,10 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentFile;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.integrity.VerifiedStore;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.testsupport.FakeController;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +25,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class UnusedCachesTest {
     @TempDir
     Path directory;
+
+    private final FakeController controller = new FakeController(1, 1000);
 
     @ParameterizedTest
     @CsvSource({
@@ -32,7 +43,7 @@ class UnusedCachesTest {
         MoreFiles.createParentDirectories(file);
         Files.createFile(file);
 
-        UnusedCaches.deleteCaches(directory, Set.of(Role.VECTOR_READER));
+        new UnusedCaches(directory, Set.of(Role.VECTOR_READER), controller).deleteCaches(null);
 
         assertThat(Files.exists(file)).isEqualTo(isKept);
     }
@@ -42,7 +53,7 @@ class UnusedCachesTest {
         Path nested = directory.resolve("indexer/0");
         DataDirectory.lockDirectory(nested).close();
 
-        UnusedCaches.deleteCaches(directory, Set.of(Role.BROKER));
+        new UnusedCaches(directory, Set.of(Role.BROKER), controller).deleteCaches(null);
 
         assertThat(nested).isNotEmptyDirectory();
     }
@@ -53,8 +64,61 @@ class UnusedCachesTest {
                 Files.createDirectories(otherDisk.resolve("segments/0")).resolve("a1-p0-1.text"));
         Files.createSymbolicLink(directory.resolve("keyword-reader"), otherDisk);
 
-        UnusedCaches.deleteCaches(directory, Set.of(Role.BROKER));
+        new UnusedCaches(directory, Set.of(Role.BROKER), controller).deleteCaches(null);
 
         assertThat(file).doesNotExist();
+    }
+
+    /** No inventory has reported the loss. */
+    @Test
+    void uploadsTheLastCopyOfAnObjectBeforeItDeletesTheCache() throws IOException {
+        Path file = createCurrentCopy();
+        ObjectStore store = ObjectStore.open(directory.resolve("store").toString());
+
+        new UnusedCaches(directory, Set.of(Role.VECTOR_READER), controller)
+                .deleteCaches(new VerifiedStore(store, controller));
+
+        assertThat(directory.resolve("store/a1-p0-1.rows")).hasSize(16);
+        assertThat(file).doesNotExist();
+    }
+
+    @Test
+    void withoutAStoreKeepsACopyUntilItsSegmentIsReplaced() throws IOException {
+        Path file = createCurrentCopy();
+        Path replacedFile = Files.createFile(file.resolveSibling("a1-p0-0.rows"));
+        UnusedCaches caches = new UnusedCaches(directory, Set.of(Role.BROKER), controller);
+        controller.addReportContributor(caches::fillReport);
+        assertThat(controller.buildReport().getCleanedTsMap().values()).containsExactly(0L);
+
+        assertThat(caches.tryDeleteCaches(null)).isFalse();
+        assertThat(file).exists();
+        assertThat(replacedFile).doesNotExist();
+        assertThat(controller.buildReport().getCleanedTsMap().values())
+                .containsExactly(controller.getLatestCut().getTs());
+
+        controller.setManifest(PartitionManifest.newBuilder());
+        assertThat(caches.tryDeleteCaches(null)).isTrue();
+        assertThat(file).doesNotExist();
+        assertThat(controller.buildReport().getCleanedTsMap()).isEmpty();
+    }
+
+    private Path createCurrentCopy() throws IOException {
+        CRC32 checksum = new CRC32();
+        checksum.update(new byte[8]);
+        byte[] content = ByteBuffer.allocate(16)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putLong(8, checksum.getValue())
+                .array();
+        controller.setManifest(PartitionManifest.newBuilder()
+                .addSegments(SegmentInfo.newBuilder()
+                        .setName("a1-p0-1")
+                        .addFiles(SegmentFile.newBuilder()
+                                .setExtension("rows")
+                                .setSizeBytes(content.length)
+                                .setChecksum(checksum.getValue()))));
+        return Files.write(
+                Files.createDirectories(directory.resolve("keyword-reader/segments/0"))
+                        .resolve("a1-p0-1.rows"),
+                content);
     }
 }

@@ -26,11 +26,14 @@ import java.util.stream.Stream;
 
 /**
  * Stores each object as a file of one directory. Files are copied, so that a damaged cache file does not damage the
- * object. A copy that would leave less than half of the disk's minimum free is a hard link instead. {@link #breakHardLink}
- * makes the copy later.
+ * object. On a low disk, a file that a repair can derive from others is a hard link instead, and so is a temporary copy.
+ * {@link #breakHardLink} makes the copy later.
  */
 final class LocalObjectStore implements ObjectStore {
     private static final Pattern KEY = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
+    /** The index files, which a repair builds again from their segment's {@code rows} and {@code text}. */
+    private static final Pattern DERIVED_KEY = Pattern.compile(".*\\.(keyword|vec)");
+
     private static final String UPLOAD_PREFIX = ".upload-";
     private static final int MIN_WRITE_BACK_BYTES = 256 << 10;
 
@@ -60,7 +63,7 @@ final class LocalObjectStore implements ObjectStore {
         try {
             writeBackCopy(source);
             if (key.contains(".")) {
-                copyOrLink(source, upload);
+                copyOrLink(key, source, upload);
             } else {
                 // Not a segment file but small metadata, which garbage collection needs even on a full disk.
                 Files.copy(source, upload);
@@ -134,7 +137,7 @@ final class LocalObjectStore implements ObjectStore {
     @Override
     public void getObject(String key, Path target) throws IOException {
         try {
-            copyOrLink(resolveKey(key), target);
+            copyOrLink(key, resolveKey(key), target);
         } catch (NoSuchFileException absent) {
             throw explainAbsence(absent);
         }
@@ -151,22 +154,29 @@ final class LocalObjectStore implements ObjectStore {
         }
     }
 
-    private void copyOrLink(Path source, Path target) throws IOException {
+    private void copyOrLink(String key, Path source, Path target) throws IOException {
         long sizeBytes = Files.size(source);
         DiskSpace disk = DiskLimits.getDisk(target);
         // The other half of the minimum is for the deletes, flushes and merges that free the disk.
         long allowanceBytes = areCopiesTemporary ? 0 : disk.minFreeBytes() / 2;
         if (disk.isLowAfter(sizeBytes - allowanceBytes)) {
-            try {
-                Files.deleteIfExists(target);
-                Files.createLink(target, source);
+            if ((areCopiesTemporary || DERIVED_KEY.matcher(key).matches()) && tryLink(source, target)) {
                 return;
-            } catch (FileSystemException _) {
-                // The files are on different file systems.
-                disk.checkUnreservedSpace(sizeBytes);
             }
+            disk.checkUnreservedSpace(sizeBytes);
         }
         copyFile(source, target);
+    }
+
+    /** Returns false if the files are on different file systems. */
+    private static boolean tryLink(Path source, Path target) throws IOException {
+        try {
+            Files.deleteIfExists(target);
+            Files.createLink(target, source);
+            return true;
+        } catch (FileSystemException _) {
+            return false;
+        }
     }
 
     private static void copyFile(Path source, Path target) throws IOException {

@@ -3,10 +3,10 @@ package io.tidemark.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.platform.DiskFullException;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
 import io.tidemark.platform.HugePageOutputStream;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -24,6 +24,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalObjectStoreTest {
     @TempDir
@@ -93,11 +95,11 @@ class LocalObjectStoreTest {
     void linksFilesOnALowDiskAndNeverWritesThroughALink() throws IOException {
         DiskLimits.registerDirectory(directory, new DiskSpace(() -> 0, 1 << 30, 1 << 20), null);
         Path target = directory.resolve("target");
-        store.putObjects(Map.of("a1-0.rows", source));
-        store.getObject("a1-0.rows", target);
+        store.putObjects(Map.of("a1-0.keyword", source));
+        store.getObject("a1-0.keyword", target);
         assertThat(Files.isSameFile(source, target)).isTrue();
         new HugePageOutputStream(target).close();
-        assertThat(store.readObject("a1-0.rows")).asString().isEqualTo("content");
+        assertThat(store.readObject("a1-0.keyword")).asString().isEqualTo("content");
     }
 
     @Test
@@ -116,9 +118,20 @@ class LocalObjectStoreTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "operator/k8_linked_cache_copy", message = "the cached copy of a damaged object")
-    void aCopyFromAFullDiskOutlastsDamageToItsObject() throws IOException {
-        assertCopyOutlastsDamage(0);
+    void aCopyThatFitsAboveTheReserveOutlastsDamageToItsObject() throws IOException {
+        assertCopyOutlastsDamage((1 << 18) + Files.size(source));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a1-0.rows", "a1-0.text"})
+    void refusesToLinkAFileThatNoRepairCanDerive(String key) throws IOException {
+        store.putObjects(Map.of(key, source));
+        DiskLimits.registerDirectory(directory, new DiskSpace(() -> 0, 1 << 30, 1 << 20), null);
+        Path target = directory.resolve("target");
+
+        assertThatThrownBy(() -> store.getObject(key, target)).isInstanceOf(DiskFullException.class);
+        assertThatThrownBy(() -> store.putObjects(Map.of(key, source))).isInstanceOf(DiskFullException.class);
+        assertThat(target).doesNotExist();
     }
 
     private void assertCopyOutlastsDamage(long freeBytes) throws IOException {
@@ -138,19 +151,19 @@ class LocalObjectStoreTest {
     void aLinkedCopyBecomesIndependentOnceTheDiskHasSpace() throws IOException {
         AtomicLong freeBytes = new AtomicLong();
         DiskLimits.registerDirectory(directory, new DiskSpace(freeBytes::get, 1 << 30, 1 << 20), null);
-        store.putObjects(Map.of("a1-0.rows", source));
-        assertThat(store.canBreakHardLink("a1-0.rows")).isFalse();
+        store.putObjects(Map.of("a1-0.keyword", source));
+        assertThat(store.canBreakHardLink("a1-0.keyword")).isFalse();
 
         freeBytes.set(1 << 29);
-        assertThatThrownBy(() -> store.breakHardLink("a1-0.rows", (_, _) -> {
+        assertThatThrownBy(() -> store.breakHardLink("a1-0.keyword", (_, _) -> {
                     throw new IOException("The copy is damaged");
                 }))
                 .hasMessage("The copy is damaged");
-        assertThat(store.canBreakHardLink("a1-0.rows")).isTrue();
-        store.breakHardLink("a1-0.rows", (_, content) -> assertThat(content).hasContent("content"));
+        assertThat(store.canBreakHardLink("a1-0.keyword")).isTrue();
+        store.breakHardLink("a1-0.keyword", (_, content) -> assertThat(content).hasContent("content"));
 
-        assertThat(store.canBreakHardLink("a1-0.rows")).isFalse();
-        Files.writeString(directory.resolve("store/a1-0.rows"), "damaged");
+        assertThat(store.canBreakHardLink("a1-0.keyword")).isFalse();
+        Files.writeString(directory.resolve("store/a1-0.keyword"), "damaged");
         assertThat(source).hasContent("content");
     }
 

@@ -143,10 +143,18 @@ public record ErasureBlockers(
                             + " replaced objects from the object store"));
         }
         streamLiveReports()
-                .filter(report -> report.getNode().getRolesList().stream()
-                        .anyMatch(role -> CACHE_ROLES.contains(role)
-                                && report.getCleanedTsOrDefault(role, 0) < erasure.getCleanupTs()))
+                .filter(report -> getCleanedTs(report) < erasure.getCleanupTs())
                 .forEach(report -> blockers.add(createNodeBlocker(report, "replaced segment files")));
+    }
+
+    /** A node also reports the caches that other roles have left in its data directory. */
+    private static long getCleanedTs(NodeReport report) {
+        return Stream.concat(
+                        report.getNode().getRolesList().stream().filter(CACHE_ROLES::contains),
+                        report.getCleanedTsMap().keySet().stream())
+                .mapToLong(cache -> report.getCleanedTsOrDefault(cache, 0))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** An indexer's {@code cleaned_ts} does not depend on this step, which needs a permission for the whole bucket. */

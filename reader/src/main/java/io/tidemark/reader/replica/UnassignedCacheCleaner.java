@@ -2,10 +2,7 @@ package io.tidemark.reader.replica;
 
 import com.google.common.primitives.Ints;
 import io.tidemark.api.cluster.ControllerClient;
-import io.tidemark.api.cluster.DamagedSegment;
-import io.tidemark.api.cluster.SegmentObject;
-import io.tidemark.api.proto.PartitionManifest;
-import io.tidemark.integrity.ControllerCalls;
+import io.tidemark.integrity.LastCopies;
 import io.tidemark.integrity.VerifiedStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,15 +15,12 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the segment directories of partitions without a replica. They may have the last copy of a damaged object, so
  * those copies are uploaded first. Confined to the supervisor.
  */
 final class UnassignedCacheCleaner {
-    private static final Logger LOG = LoggerFactory.getLogger(UnassignedCacheCleaner.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
     private final Path segmentDirectory;
@@ -77,20 +71,7 @@ final class UnassignedCacheCleaner {
     /** Returns those of {@code directories} that can repair nothing more. */
     private List<Path> releaseDirectories(List<Path> directories) throws IOException, InterruptedException {
         List<Path> released = new ArrayList<>(directories);
-        for (PartitionManifest manifest :
-                ControllerCalls.awaitResult(controller.getGarbage(false)).getDamagedManifestsList()) {
-            Path directory = segmentDirectory.resolve(Integer.toString(manifest.getPartition()));
-            for (SegmentObject object : DamagedSegment.listDamagedObjects(manifest)) {
-                try {
-                    if (directories.contains(directory) && Files.exists(directory.resolve(object.getKey()))) {
-                        store.uploadCopy(object, directory);
-                    }
-                } catch (IOException e) {
-                    LOG.warn("Cannot repair object {} from this node's cache: {}", object.getKey(), e.toString());
-                    released.remove(directory);
-                }
-            }
-        }
+        LastCopies.uploadLastCopies(directories, controller, store).forEach(file -> released.remove(file.getParent()));
         if (released.isEmpty()) {
             Thread.sleep(RETRY_DELAY);
         }

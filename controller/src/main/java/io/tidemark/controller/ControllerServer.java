@@ -2,6 +2,7 @@ package io.tidemark.controller;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.proto.Cut;
 import io.tidemark.controller.leader.ControllerMember;
 import io.tidemark.controller.leader.MemberEnvironment;
 import io.tidemark.controller.proto.Entry;
@@ -14,6 +15,7 @@ import io.tidemark.raft.RaftHost;
 import io.tidemark.raft.RaftMember;
 import io.tidemark.raft.ReplicatedStateMachine;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -33,6 +35,7 @@ public final class ControllerServer implements AutoCloseable {
     private static final int SNAPSHOT_INTERVAL_ENTRY_COUNT = 4096;
 
     private static final long PROPOSAL_TIMEOUT_SECONDS = 10;
+    private static final long UPTIME_RECORD_INTERVAL_MICROS = 1_000_000;
 
     private final EventLoop loop = new EventLoop("controller");
     // Raft calls can block, and the Raft apply thread waits for the lock of `member`, so they need threads of their
@@ -40,6 +43,7 @@ public final class ControllerServer implements AutoCloseable {
     private final EventLoop proposer = new EventLoop("controller-proposer");
     private final EventLoop compactor = new EventLoop("controller-compactor");
     private final AtomicBoolean isCompacting = new AtomicBoolean();
+    private final UptimeClock uptimeClock;
 
     /** Guarded by its own monitor. */
     private final ControllerMember member;
@@ -49,6 +53,7 @@ public final class ControllerServer implements AutoCloseable {
     private long timerMicros = Long.MAX_VALUE;
 
     private ControllerServer(NodeConfig config) {
+        uptimeClock = new UptimeClock(config.dataDirectory(), Path.of("/proc"));
         member = new ControllerMember(config, new SystemEnvironment(), SNAPSHOT_INTERVAL_ENTRY_COUNT);
     }
 
@@ -156,6 +161,7 @@ public final class ControllerServer implements AutoCloseable {
 
     private final class SystemEnvironment implements MemberEnvironment {
         private final SecureRandom random = new SecureRandom();
+        private long nextUptimeRecordTs;
 
         @Override
         public long readMonotonicMicros() {
@@ -165,6 +171,19 @@ public final class ControllerServer implements AutoCloseable {
         @Override
         public long readWallClockMicros() {
             return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        }
+
+        @Override
+        public void recordCut(Cut cut) {
+            if (cut.getTs() >= nextUptimeRecordTs) {
+                nextUptimeRecordTs = cut.getTs() + UPTIME_RECORD_INTERVAL_MICROS;
+                compactor.submitTask(() -> uptimeClock.recordCut(cut));
+            }
+        }
+
+        @Override
+        public Cut extrapolateCut() {
+            return uptimeClock.extrapolateCut();
         }
 
         @Override

@@ -23,6 +23,8 @@ import io.tidemark.node.NodeContext;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -254,8 +256,9 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
 
     private void sendHeartbeats() {
         addresses.storeMembership(protocol.getControllerMembership());
-        NodeReport.Builder report =
-                NodeReport.newBuilder().setNode(context.getConfig().toNodeInfo());
+        NodeReport.Builder report = NodeReport.newBuilder()
+                .setNode(context.getConfig().toNodeInfo())
+                .setWallClockMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
         reportContributors.forEach(contributor -> contributor.accept(report));
         loop.submitTask(() -> {
             latestReport = report.build();

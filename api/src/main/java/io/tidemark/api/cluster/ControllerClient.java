@@ -55,7 +55,11 @@ public interface ControllerClient {
      */
     CompletableFuture<Long> awaitFreshCut();
 
-    /** Commits {@code command} at most once, and completes when the view includes it. */
+    /**
+     * Commits {@code command} at most once, and completes when the view includes it. Any failure but {@code commit_unknown}
+     * means that it never commits. Otherwise it commits by its {@code commit_deadline_ts} or never, and not after a command
+     * that this client is given later.
+     */
     CompletableFuture<CommandResult> submitCommand(Command command);
 
     /** Sends a shard's position without waiting. The shard repeats it until a cut covers it. */

@@ -56,6 +56,14 @@ public final class BulkLoads {
         snapshot.getBulkLoadsList().forEach(load -> loadsByCollection.put(load.getCollectionId(), load.toBuilder()));
     }
 
+    /** Extends the task leases that have not ended at {@code fromTs}, where a skip of the timestamps begins. */
+    public void extendLeases(long fromTs, long skipMicros) {
+        loadsByCollection.values().stream()
+                .flatMap(load -> load.getTasksBuilderList().stream())
+                .filter(task -> task.getLeaseEndTs() > fromTs)
+                .forEach(task -> task.setLeaseEndTs(task.getLeaseEndTs() + skipMicros));
+    }
+
     /** Does nothing for an ordinary collection, or if another worker has started the load. */
     public void startLoad(Collection collection, int inputCount, long ts) {
         BulkLoad.Builder load = loadsByCollection.get(collection.getId());

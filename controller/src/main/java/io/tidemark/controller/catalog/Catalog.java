@@ -227,6 +227,10 @@ public final class Catalog {
         return collection;
     }
 
+    public void extendLeases(long skipMicros) {
+        leases.extendLeases(skipMicros);
+    }
+
     /** Drops the hidden collections whose lease has ended. */
     public void expireLeases(long ts, ViewUpdate.Builder changes) {
         for (long collectionId : leases.listExpiredIds(ts)) {

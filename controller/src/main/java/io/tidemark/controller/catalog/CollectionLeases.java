@@ -21,6 +21,10 @@ final class CollectionLeases {
         idsByEndTs.put(endTs, collectionId);
     }
 
+    void extendLeases(long skipMicros) {
+        Map.copyOf(endTsById).forEach((collectionId, endTs) -> setLease(collectionId, endTs + skipMicros));
+    }
+
     boolean hasLease(long collectionId) {
         return endTsById.containsKey(collectionId);
     }

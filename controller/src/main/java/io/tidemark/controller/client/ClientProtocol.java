@@ -1,8 +1,10 @@
 package io.tidemark.controller.client;
 
+import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.NodeReport;
@@ -68,12 +70,16 @@ public final class ClientProtocol {
     private long leaderTerm;
     private long latestCutMicros;
     private long nextRequestId;
+    /** The latest deadline of a command that was sent and never answered. Later commands wait until the view has reached it. */
+    private long unknownThroughTs;
+
+    private boolean hasQueuedCommands;
 
     private static final class PendingRequest {
-        final ClientMessage message;
+        ClientMessage message;
         final long deadlineMicros;
         final CompletableFuture<Reply> reply;
-        /** True while the request waits for the reply to an earlier one. */
+        /** True while the request waits for the outcome of an earlier one, or is a command that has not been sent. */
         boolean isQueued;
 
         PendingRequest(ClientMessage message, long deadlineMicros, CompletableFuture<Reply> reply) {
@@ -145,8 +151,7 @@ public final class ClientProtocol {
         long requestId = nextRequestId++;
         if (request.hasCommand()) {
             request.getCommandBuilder()
-                    .setId(CommandId.newBuilder().setClientId(clientId).setRequestId(requestId))
-                    .setIssuedTs(getKnownTs());
+                    .setId(CommandId.newBuilder().setClientId(clientId).setRequestId(requestId));
         }
         ClientMessage message =
                 ClientMessage.newBuilder().setRequest(request.setId(requestId)).build();
@@ -159,8 +164,36 @@ public final class ClientProtocol {
                     .computeIfAbsent(request.getKindCase(), _ -> new ArrayDeque<>())
                     .add(pending);
             advanceQueues();
+        } else if (request.hasCommand()) {
+            pending.isQueued = true;
+            hasQueuedCommands = true;
+            sendQueuedCommands();
         } else {
             sendToLeader(message);
+        }
+    }
+
+    /** Sets the deadline of each command as it is first sent, so that a wait in the queue does not use it up. */
+    private void sendQueuedCommands() {
+        long knownTs = getKnownTs();
+        if (!hasQueuedCommands || leader == null || knownTs < unknownThroughTs) {
+            return;
+        }
+        hasQueuedCommands = false;
+        for (PendingRequest pending : pendingRequests.values()) {
+            if (pending.isQueued && pending.message.getRequest().hasCommand()) {
+                ClientMessage.Builder message = pending.message.toBuilder();
+                Command.Builder command = message.getRequestBuilder()
+                        .getCommandBuilder()
+                        .setIssuedTs(knownTs)
+                        .getCommandBuilder();
+                long callerDeadlineTs = command.getCommitDeadlineTs();
+                command.setCommitDeadlineTs(Math.min(
+                        callerDeadlineTs == 0 ? Long.MAX_VALUE : callerDeadlineTs, knownTs + REQUEST_TIMEOUT_MICROS));
+                pending.message = message.build();
+                pending.isQueued = false;
+                sendToLeader(pending.message);
+            }
         }
     }
 
@@ -203,6 +236,7 @@ public final class ClientProtocol {
             }
         }
         advanceQueues();
+        sendQueuedCommands();
     }
 
     /** A node can have a direct and a relayed stream to one leader. The next to deliver a cut replaces a closed one. */
@@ -231,11 +265,15 @@ public final class ClientProtocol {
 
     private void failRequests(long deadlineMicros, String message) {
         while (!pendingRequests.isEmpty() && pendingRequests.firstEntry().getValue().deadlineMicros <= deadlineMicros) {
-            pendingRequests
-                    .pollFirstEntry()
-                    .getValue()
-                    .reply
-                    .completeExceptionally(new TidemarkException(ErrorCode.UNAVAILABLE, message));
+            PendingRequest pending = pendingRequests.pollFirstEntry().getValue();
+            Request request = pending.message.getRequest();
+            if (request.hasCommand() && !pending.isQueued) {
+                long commitDeadlineTs = request.getCommand().getCommand().getCommitDeadlineTs();
+                unknownThroughTs = Math.max(unknownThroughTs, commitDeadlineTs);
+                pending.reply.completeExceptionally(new CommitUnknownException(message, commitDeadlineTs));
+            } else {
+                pending.reply.completeExceptionally(new TidemarkException(ErrorCode.UNAVAILABLE, message));
+            }
         }
     }
 

@@ -2,8 +2,11 @@ package io.tidemark.controller.leader;
 
 import java.util.Collections;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * Continues the timestamps by the time that a monotonic clock has measured since one of the latest cuts. Any further
@@ -17,6 +20,9 @@ final class ClusterClock {
     private static final long MIN_SKIP_MICROS = TimeUnit.MINUTES.toMicros(1);
     /** Bounds the drift that a new leader adds, and covers the cut that the latest heartbeat names. */
     private static final long OBSERVATION_WINDOW_MICROS = TimeUnit.SECONDS.toMicros(2);
+
+    /** How long most wall clocks must stay ahead before a leader skips within its term. A briefly wrong clock then has no effect. */
+    private static final long LAG_CONFIRMATION_MICROS = TimeUnit.SECONDS.toMicros(10);
 
     private static final long NO_OFFSET = Long.MIN_VALUE;
 
@@ -33,6 +39,8 @@ final class ClusterClock {
     private long survivorOffsetMicros = NO_OFFSET;
 
     private boolean hasSequencedCut;
+    /** The monotonic time since which {@link #findCatchUpTs} has seen a lag. */
+    private OptionalLong lagStartMicros = OptionalLong.empty();
 
     ClusterClock(MemberEnvironment environment) {
         this.environment = environment;
@@ -69,6 +77,7 @@ final class ClusterClock {
     /** Records that this process has sequenced a cut, which rules out a restart of the whole cluster. */
     void markClusterRunning() {
         hasSequencedCut = true;
+        lagStartMicros = OptionalLong.empty();
         survivorOffsetMicros = Math.max(survivorOffsetMicros, Collections.max(offsetMicrosByTs.values()));
     }
 
@@ -90,11 +99,37 @@ final class ClusterClock {
      * be a backup, and any lag may hold timestamps that were issued already.
      */
     long findResumeTs(long nowMicros) {
-        long resumeTs =
-                isClusterRunning() ? Math.min(readWallClock(), nowMicros + survivorOffsetMicros) : readWallClock();
+        // The uptime covers the abandoned history of a restored disk, even if the wall clock has returned with that
+        // disk.
+        long resumeTs = isClusterRunning()
+                ? Math.min(readWallClock(), nowMicros + survivorOffsetMicros)
+                : Math.max(readWallClock(), environment.extrapolateCut().getTs());
         boolean mayBeRestored =
                 !hasSequencedCut && !offsetMicrosByTs.isEmpty() && !offsetMicrosByTs.containsKey(reportedTs);
         return resumeTs - computeTimestamp(nowMicros) > (mayBeRestored ? 0 : MIN_SKIP_MICROS) ? resumeTs : 0;
+    }
+
+    /**
+     * Returns the timestamp to which a running leader skips, or 0. A suspension stops all monotonic clocks, so only the wall
+     * clocks of a majority of the controllers show it.
+     *
+     * @param peerWallClocks the latest reading of each other controller, or 0 where it is unknown
+     */
+    long findCatchUpTs(long nowMicros, Supplier<LongStream> peerWallClocks) {
+        long laggingTs = computeTimestamp(nowMicros) + MIN_SKIP_MICROS;
+        long majorityTs = 0;
+        if (readWallClock() > laggingTs) {
+            long[] readings = LongStream.concat(LongStream.of(readWallClock()), peerWallClocks.get())
+                    .sorted()
+                    .toArray();
+            majorityTs = Math.min(readings[(readings.length - 1) / 2], readWallClock());
+        }
+        if (majorityTs <= laggingTs) {
+            lagStartMicros = OptionalLong.empty();
+            return 0;
+        }
+        lagStartMicros = OptionalLong.of(lagStartMicros.orElse(nowMicros));
+        return nowMicros - lagStartMicros.getAsLong() >= LAG_CONFIRMATION_MICROS ? majorityTs : 0;
     }
 
     private long readWallClock() {

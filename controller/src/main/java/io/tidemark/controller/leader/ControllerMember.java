@@ -3,10 +3,13 @@ package io.tidemark.controller.leader;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.ShardRange;
 import io.tidemark.api.proto.Topology;
 import io.tidemark.controller.membership.GroupCoordinator;
@@ -36,6 +39,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,6 +134,7 @@ public final class ControllerMember {
         ControllerState.Transition transition = state.applyEntry(term, entry);
         long nowMicros = environment.readMonotonicMicros();
         clock.observeCut(term, state.getLatestTs(), nowMicros);
+        environment.recordCut(state.getLatestCut());
         for (Subscriber subscriber : followerSubscribers.values()) {
             subscriber.publishChanges(transition.changes(), state, List.of(), nowMicros);
         }
@@ -229,8 +235,26 @@ public final class ControllerMember {
             return dueMicros;
         }
         pacer.recordCut(nowMicros);
-        proposeCut(current, resumeTs);
+        proposeCut(
+                current, current.isConfirmed ? clock.findCatchUpTs(nowMicros, this::streamPeerWallClocks) : resumeTs);
         return pollMicros;
+    }
+
+    private LongStream streamPeerWallClocks() {
+        GroupMembership membership = getControllerMembership();
+        List<String> addresses = membership.getMembersCount() == 0
+                ? config.controllers()
+                : Memberships.listAddresses(membership, Memberships.CURRENT);
+        LongStream readings = sessions.values().stream()
+                .map(Heartbeat::getReport)
+                .filter(report -> addresses.contains(report.getNode().getAddress())
+                        && !report.getNode().getName().equals(config.name()))
+                .collect(Collectors.toMap(
+                        report -> report.getNode().getAddress(), NodeReport::getWallClockMicros, Math::max))
+                .values()
+                .stream()
+                .mapToLong(Long::longValue);
+        return LongStream.concat(readings, LongStream.generate(() -> 0)).limit(Math.max(0, addresses.size() - 1));
     }
 
     private void planPlacement(Leadership current, ControllerState committed) {
@@ -252,6 +276,7 @@ public final class ControllerMember {
                 .setProposalId(environment.getRandom().nextLong())
                 .setClockTs(clock.computeTimestamp(current.proposalMicros))
                 .setResumeTs(resumeTs)
+                .setRecordsSkips(true)
                 .setSnapshotRetentionMicros(
                         TimeUnit.MICROSECONDS.convert(config.settings().snapshotRetention()))
                 .setLogRetentionMicros(
@@ -260,6 +285,10 @@ public final class ControllerMember {
                 .setMaxPinnedLogBytes(config.settings().maxPinnedLogBytes())
                 .addAllMemberships(current.newMemberships)
                 .addAllNewLogShards(current.newLogShards);
+        if (resumeTs != 0) {
+            Cut measured = environment.extrapolateCut();
+            entry.setMeasuredCursorClockMicros(measured.getTs() - measured.getSkippedMicros());
+        }
         if (state == null) {
             byte[] cursorKey = new byte[CURSOR_KEY_BYTES];
             environment.getRandom().nextBytes(cursorKey);

@@ -1,5 +1,6 @@
 package io.tidemark.controller.leader;
 
+import io.tidemark.api.proto.Cut;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.StateSnapshot;
 import java.util.random.RandomGenerator;
@@ -9,6 +10,17 @@ public interface MemberEnvironment {
     long readMonotonicMicros();
 
     long readWallClockMicros();
+
+    /** Lets {@link #extrapolateCut} continue from {@code cut}, even in a later process. */
+    default void recordCut(Cut cut) {}
+
+    /**
+     * Returns a recorded cut whose {@code ts} is advanced by the uptime that this machine has measured since. Returns the
+     * default instance if none was recorded since the machine started.
+     */
+    default Cut extrapolateCut() {
+        return Cut.getDefaultInstance();
+    }
 
     RandomGenerator getRandom();
 

@@ -5,6 +5,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Pin;
 import io.tidemark.api.proto.SetPin;
 import io.tidemark.controller.proto.StateSnapshot;
+import io.tidemark.controller.sequencer.SkipLog;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,36 +21,28 @@ public final class HistoryRetention {
     private static final long MAX_PIN_TTL_MS = TimeUnit.HOURS.toMillis(24);
 
     private final Map<String, Pin> pins = new TreeMap<>();
+    private final SkipLog skips;
     private long gcHorizonTs;
     private long unpinnedHorizonTs;
-    private long resumedTs;
-    private long skippedMicros;
 
     public HistoryRetention(StateSnapshot snapshot) {
         snapshot.getPinsList().forEach(pin -> pins.put(pin.getPinId(), pin));
         gcHorizonTs = snapshot.getView().getGcHorizonTs();
-        resumedTs = snapshot.getResumedTs();
-        skippedMicros = snapshot.getSkippedMicros();
+        skips = new SkipLog(snapshot);
     }
 
-    /** Records that timestamps jump from {@code fromTs} to {@code toTs}. */
-    public void skipDowntime(long fromTs, long toTs, long longestRetentionMicros) {
-        boolean isEarlierSkipRetained = fromTs - longestRetentionMicros < resumedTs;
-        skippedMicros = toTs - fromTs + (isEarlierSkipRetained ? skippedMicros : 0);
-        resumedTs = toTs;
+    public SkipLog getSkips() {
+        return skips;
+    }
+
+    public void extendPins(long skipMicros) {
         pins.replaceAll((id, pin) ->
-                pin.toBuilder().setExpiresTs(pin.getExpiresTs() + toTs - fromTs).build());
+                pin.toBuilder().setExpiresTs(pin.getExpiresTs() + skipMicros).build());
     }
 
     /** Returns a timestamp that lies at least {@code retentionMicros} of running time before {@code ts}. */
     public long computeRetentionLimit(long ts, long retentionMicros) {
-        long limitTs = ts - retentionMicros;
-        return limitTs < resumedTs ? limitTs - skippedMicros : limitTs;
-    }
-
-    /** If true, {@link #computeRetentionLimit} may not know all the downtime that precedes {@code ts}. */
-    boolean isBeforeSkip(long ts) {
-        return ts < resumedTs;
+        return skips.getRunningTime().subtractAge(ts, retentionMicros);
     }
 
     public Pin setPin(SetPin command, long ts, long logTruncatedTs) {
@@ -150,6 +143,6 @@ public final class HistoryRetention {
     }
 
     public void writeSnapshot(StateSnapshot.Builder snapshot) {
-        snapshot.addAllPins(pins.values()).setResumedTs(resumedTs).setSkippedMicros(skippedMicros);
+        skips.writeSnapshot(snapshot.addAllPins(pins.values()));
     }
 }

@@ -67,7 +67,7 @@ public final class LogRetention {
         long verifiedTs = entry.getAreFlushesOutOfSpace()
                 ? startTs
                 : Math.min(startTs, manifests.computeMinimumFlushedTs() + MAX_FLUSH_AGE_MICROS);
-        if (history.isBeforeSkip(verifiedTs)) {
+        if (history.getSkips().isBeforeSummedSkip(verifiedTs)) {
             return;
         }
         releasedDamageTs =

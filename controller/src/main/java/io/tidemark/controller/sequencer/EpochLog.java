@@ -8,6 +8,7 @@ import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.TimestampRange;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.ViewUpdate;
+import java.util.List;
 
 /** The epochs and the last write, by which nodes recognize controllers that run on old copies of their disks. */
 public final class EpochLog {
@@ -57,6 +58,13 @@ public final class EpochLog {
         history = (extended.getAbandonedRangesCount() > MAX_EPOCH_COUNT ? extended.removeAbandonedRanges(0) : extended)
                 .build();
         changes.setEpochHistory(history);
+    }
+
+    public void setSkips(List<TimestampRange> skips, ViewUpdate.Builder changes) {
+        if (!skips.equals(history.getSkipsList())) {
+            history = history.toBuilder().clearSkips().addAllSkips(skips).build();
+            changes.setEpochHistory(history);
+        }
     }
 
     /** Returns the least timestamp of a new cut, or 0. */

@@ -12,9 +12,12 @@ import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** Makes commands at most once: an outcome is kept for as long as a retransmission of its command is accepted. */
+/**
+ * Runs a command at most once, and only until its deadline. An outcome is kept for as long as a retransmission of its
+ * command is accepted.
+ */
 final class CommandOutcomes {
-    private static final long RETENTION_MICROS = TimeUnit.SECONDS.toMicros(30);
+    static final long RETENTION_MICROS = TimeUnit.SECONDS.toMicros(30);
 
     private final LinkedHashMap<CommandId, StateSnapshot.Outcome> outcomes = new LinkedHashMap<>();
 
@@ -22,19 +25,15 @@ final class CommandOutcomes {
         snapshot.getOutcomesList().forEach(outcome -> outcomes.put(outcome.getId(), outcome));
     }
 
-    Reply executeOnce(IdentifiedCommand command, long ts, Function<Command, CommandResult> executor) {
+    /** @param expiredTs the timestamp below which outcomes have expired at {@code ts} */
+    Reply executeOnce(IdentifiedCommand command, long ts, long expiredTs, Function<Command, CommandResult> executor) {
         StateSnapshot.Outcome outcome = outcomes.get(command.getId());
         if (outcome != null) {
             return outcome.getReply();
         }
         Reply.Builder reply = Reply.newBuilder().setRequestId(command.getId().getRequestId());
         try {
-            if (command.getIssuedTs() + RETENTION_MICROS < ts) {
-                throw new TidemarkException(
-                        ErrorCode.UNAVAILABLE,
-                        "The command was issued at " + command.getIssuedTs() + " and had expired by " + ts
-                                + "; retry it");
-            }
+            checkTimeliness(command, ts, expiredTs);
             reply.setCommandResult(executor.apply(command.getCommand()));
         } catch (TidemarkException e) {
             reply.setFailure(e.toFailure());
@@ -49,8 +48,23 @@ final class CommandOutcomes {
         return reply.build();
     }
 
-    void expireOutcomes(long ts) {
-        while (!outcomes.isEmpty() && outcomes.firstEntry().getValue().getTs() + RETENTION_MICROS < ts) {
+    private static void checkTimeliness(IdentifiedCommand command, long ts, long expiredTs) {
+        long deadlineTs = command.getCommand().getCommitDeadlineTs();
+        if (command.getIssuedTs() < expiredTs) {
+            // An earlier transmission may have committed. Entries without a deadline were answered with a refusal.
+            throw new TidemarkException(
+                    deadlineTs == 0 ? ErrorCode.UNAVAILABLE : ErrorCode.COMMIT_UNKNOWN,
+                    "The command was issued at " + command.getIssuedTs() + " and had expired by " + ts + "; retry it");
+        }
+        if (deadlineTs != 0 && ts > deadlineTs) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "The command reached the controller after its deadline " + deadlineTs + "; retry it");
+        }
+    }
+
+    void expireOutcomes(long expiredTs) {
+        while (!outcomes.isEmpty() && outcomes.firstEntry().getValue().getTs() < expiredTs) {
             outcomes.pollFirstEntry();
         }
     }

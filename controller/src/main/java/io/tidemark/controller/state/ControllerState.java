@@ -119,7 +119,7 @@ public final class ControllerState {
         List<LogShard> previousShards = cutLog.listShards();
         cutLog.createShards(entry.getNewLogShardsList());
         topology = TopologyChanges.applyMemberships(topology, entry.getMembershipsList(), cutLog);
-        Cut cut = growthHistory.markConflicts(appendCut(entry), entry.getShardReportsList());
+        Cut cut = growthHistory.markConflicts(appendCut(entry, changes), entry.getShardReportsList());
         long ts = cut.getTs();
         if (!StoredFormat.isLegacy(entry)) {
             logRetention.recordStoreState(ts);
@@ -131,9 +131,14 @@ public final class ControllerState {
             replacePlacement(entry.getPlacement());
         }
         List<Reply> replies = new ArrayList<>();
+        long outcomesExpiredTs = entry.getRecordsSkips()
+                ? retention.computeRetentionLimit(ts, CommandOutcomes.RETENTION_MICROS)
+                : ts - CommandOutcomes.RETENTION_MICROS;
         for (IdentifiedCommand identified : entry.getCommandsList()) {
-            replies.add(outcomes.executeOnce(identified, ts, command -> executeCommand(command, entry, cut, changes)));
+            replies.add(outcomes.executeOnce(
+                    identified, ts, outcomesExpiredTs, command -> executeCommand(command, entry, cut, changes)));
         }
+        outcomes.expireOutcomes(outcomesExpiredTs);
         // A loss that release 0.5.0 applied can restore an older, larger version of a document.
         if (!StoredFormat.isLegacy(entry)
                 && changes.getManifestsList().stream().anyMatch(manifest -> manifest.getLossTs() == ts)) {
@@ -252,6 +257,10 @@ public final class ControllerState {
         return cutLog.estimateHeapBytes();
     }
 
+    public Cut getLatestCut() {
+        return latestCut;
+    }
+
     public long getLatestTs() {
         return latestCut.getTs();
     }
@@ -290,17 +299,36 @@ public final class ControllerState {
         return cutLog.isUnsequenced(report);
     }
 
-    private Cut appendCut(Entry entry) {
+    private Cut appendCut(Entry entry, ViewUpdate.Builder changes) {
         long clockTs = Math.max(entry.getClockTs(), latestCut.getTs());
         long resumeTs = Math.max(entry.getResumeTs(), epochs.computeResumeTs());
         long skipMicros = Math.max(0, resumeTs - clockTs);
-        if (skipMicros > 0) {
-            retention.skipDowntime(
-                    clockTs, resumeTs, Math.max(entry.getSnapshotRetentionMicros(), entry.getLogRetentionMicros()));
+        if (entry.getRecordsSkips()) {
+            retention.getSkips().startRecording(epochs.getHistory().getEpochsList());
         }
+        if (skipMicros > 0) {
+            skipTimestamps(entry, clockTs, skipMicros);
+        }
+        epochs.setSkips(retention.getSkips().listRecordedSkips(), changes);
+        long measuredMicros = Math.clamp(
+                entry.getMeasuredCursorClockMicros() - (clockTs - latestCut.getSkippedMicros()), 0, skipMicros);
         return cutLog.appendCut(latestCut.getTs(), clockTs + skipMicros, entry.getShardReportsList()).toBuilder()
-                .setSkippedMicros(latestCut.getSkippedMicros() + (StoredFormat.isLegacy(entry) ? 0 : skipMicros))
+                .setSkippedMicros(
+                        latestCut.getSkippedMicros() + (StoredFormat.isLegacy(entry) ? 0 : skipMicros - measuredMicros))
                 .build();
+    }
+
+    /** Moves every stored expiry with the timestamps. Ages need no change, because they are computed from the skips. */
+    private void skipTimestamps(Entry entry, long fromTs, long skipMicros) {
+        retention.extendPins(skipMicros);
+        if (entry.getRecordsSkips()) {
+            retention.getSkips().recordSkip(fromTs, fromTs + skipMicros);
+            catalog.extendLeases(skipMicros);
+            loads.extendLeases(fromTs, skipMicros);
+        } else {
+            long longestRetentionMicros = Math.max(entry.getSnapshotRetentionMicros(), entry.getLogRetentionMicros());
+            retention.getSkips().addSkipToSum(fromTs, fromTs + skipMicros, longestRetentionMicros);
+        }
     }
 
     /** Aborts the attempts of replaced indexers, which fences them and turns their unused uploads into orphans. */
@@ -418,7 +446,6 @@ public final class ControllerState {
 
     private void expireState(Entry entry, long ts, ViewUpdate.Builder changes) {
         catalog.expireLeases(ts, changes);
-        outcomes.expireOutcomes(ts);
         retention.advanceGcHorizon(ts, entry.getSnapshotRetentionMicros());
         manifests.expireHistorySegments(retention.getGcHorizonTs(), ts, changes);
         catalog.expireDroppedNames(retention.getGcHorizonTs(), cutLog.getTruncatedTs());

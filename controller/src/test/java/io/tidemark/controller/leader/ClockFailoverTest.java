@@ -9,6 +9,7 @@ import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.Epoch;
 import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.HistoryPosition;
+import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.controller.ControllerFixtures;
 import io.tidemark.controller.client.ClientProtocol;
@@ -33,7 +34,8 @@ class ClockFailoverTest {
     private static final long SECOND_MICROS = 1_000_000;
     private static final long STEP_MICROS = 100_000;
     private static final long START_TS = 1_800_000_000_000_000L;
-    private static final NodeConfig CONFIG =
+
+    private NodeConfig config =
             ControllerFixtures.createConfig("controller", Set.of(Role.CONTROLLER), 0, Path.of(""), List.of(), Map.of());
 
     private final RandomGenerator random = new SplittableRandom(1);
@@ -42,6 +44,7 @@ class ClockFailoverTest {
     private Member leader;
     private long term;
     private long nowMicros;
+    private boolean hasCalibratedUptime;
 
     private record CommittedEntry(long term, Entry entry) {}
 
@@ -178,6 +181,80 @@ class ClockFailoverTest {
                 .containsExactly(0L, 0L);
     }
 
+    @Test
+    void aSoleLeaderSkipsASuspensionButNotABrieflyWrongWallClock() {
+        runTerm(5, new Member());
+        long startMicros = getRunningMicros();
+        leader.wallClockOffsetMicros = 3_600 * SECOND_MICROS;
+        continueTerm(5, leader);
+        leader.wallClockOffsetMicros = 0;
+        continueTerm(15, leader);
+        assertThat(getLagMicros()).isBetween(0L, SECOND_MICROS);
+
+        leader.wallClockOffsetMicros = 3_600 * SECOND_MICROS;
+        continueTerm(15, leader);
+
+        assertThat(getLagMicros() + leader.wallClockOffsetMicros).isBetween(0L, SECOND_MICROS);
+        assertThat(getRunningMicros() - startMicros).isBetween(34 * SECOND_MICROS, 36 * SECOND_MICROS);
+    }
+
+    @Test
+    void aLeaderSkipsOnlyAsFarAsAMajorityOfTheWallClocks() {
+        config = ControllerFixtures.createConfig(
+                "a", Set.of(Role.CONTROLLER), 0, Path.of(""), List.of("a:1", "b:1", "c:1"), Map.of());
+        runTerm(5, new Member());
+        leader.wallClockOffsetMicros = 7_200 * SECOND_MICROS;
+        reportWallClock("a", 7_200);
+        reportWallClock("b", 0);
+        reportWallClock("broker", 7_200);
+        continueTerm(20, leader);
+        assertThat(getLagMicros()).isBetween(0L, SECOND_MICROS);
+
+        reportWallClock("c", 3_600);
+        continueTerm(12, leader);
+
+        assertThat(getLagMicros()).isBetween(-3_600 * SECOND_MICROS, -3_580 * SECOND_MICROS);
+    }
+
+    private void reportWallClock(String name, long offsetSeconds) {
+        NodeReport report = NodeReport.newBuilder()
+                .setNode(NodeInfo.newBuilder().setName(name).setAddress(name + ":1"))
+                .setWallClockMicros(START_TS + nowMicros + offsetSeconds * SECOND_MICROS)
+                .build();
+        leader.controller.handleMessage(
+                new Session() {
+                    @Override
+                    public void sendMessage(ServerMessage message) {}
+                },
+                connectClient().buildHeartbeat(report));
+    }
+
+    @Test
+    void cursorsAgeByTheMeasuredPartOfAnOutageAndRetentionsByNone() {
+        runTerm(5, new Member());
+        Cut lastCut = getLatestCut();
+        long startMicros = getRunningMicros();
+        nowMicros += 600 * SECOND_MICROS;
+        Member restarted = new Member();
+        restarted.wallClockOffsetMicros = 3_600 * SECOND_MICROS;
+        hasCalibratedUptime = true;
+        runTerm(3, restarted);
+
+        assertThat(getRunningMicros() - startMicros).isBetween(602 * SECOND_MICROS, 604 * SECOND_MICROS);
+        assertThat(state.buildFullView(0).getGcHorizonTs()).isLessThan(lastCut.getTs());
+    }
+
+    @Test
+    void theUptimeCoversARestoreWithASlowWallClock() {
+        hasCalibratedUptime = true;
+        Restore restore = restoreBackup(90, -90 * SECOND_MICROS);
+
+        EpochHistory history = state.buildFullView(0).getEpochHistory();
+        assertThatThrownBy(() -> Epochs.checkNotSkipped(
+                        history, "snapshot_ts", restore.abandoned().getTs()))
+                .hasMessageContaining("skips from " + restore.backup().getTs());
+    }
+
     private ClientProtocol connectClient() {
         ClientProtocol client = new ClientProtocol(1, () -> nowMicros, _ -> {}, 1);
         client.handleMessage(
@@ -217,6 +294,10 @@ class ClockFailoverTest {
         term++;
         leader = members[0];
         leader.applyLog();
+        continueTerm(durationSeconds, members);
+    }
+
+    private void continueTerm(int durationSeconds, Member... members) {
         for (long endMicros = nowMicros + durationSeconds * SECOND_MICROS; nowMicros < endMicros; ) {
             leader.controller.runTimers();
             nowMicros += STEP_MICROS;
@@ -227,7 +308,7 @@ class ClockFailoverTest {
     private final class Member implements MemberEnvironment {
         double clockRate = 1;
         long wallClockOffsetMicros;
-        final ControllerMember controller = new ControllerMember(CONFIG, this, Integer.MAX_VALUE);
+        final ControllerMember controller = new ControllerMember(config, this, Integer.MAX_VALUE);
         private int appliedCount;
 
         void applyLog() {
@@ -245,6 +326,13 @@ class ClockFailoverTest {
         @Override
         public long readWallClockMicros() {
             return START_TS + wallClockOffsetMicros + nowMicros;
+        }
+
+        @Override
+        public Cut extrapolateCut() {
+            return Cut.newBuilder()
+                    .setTs(hasCalibratedUptime ? START_TS + nowMicros : 0)
+                    .build();
         }
 
         @Override

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -48,6 +49,11 @@ final class Invariants {
     private final Map<String, Pin> pins = new HashMap<>();
     /** The last cut whose manifest contained each segment. */
     private final Map<String, Long> lastReferencedTs = new HashMap<>();
+
+    /** Set by a scenario that makes the timestamps skip. */
+    boolean allowsSkips;
+
+    BiConsumer<Entry, ControllerState.Transition> entryListener = (_, _) -> {};
 
     private long inventoryStartTs;
     private ControllerState reference;
@@ -83,6 +89,7 @@ final class Invariants {
         }
         ControllerState.Transition transition = reference.applyEntry(term, entry);
         StateSnapshot state = reference.buildSnapshot();
+        entryListener.accept(entry, transition);
         checkCut(state.getView().getCut());
         checkRetention(state.getView(), transition.replies());
         checkManifests(state.getView());
@@ -147,7 +154,10 @@ final class Invariants {
 
     private void checkCut(Cut cut) {
         checkInvariant("CutsTileTimestamps", cut.getPreviousTs() == getLatestTs() && cut.getTs() > getLatestTs());
-        long lossMicros = SimulatedGroup.EPOCH_MICROS + scheduler.getNowMicros() - cut.getTs();
+        long lossMicros = SimulatedGroup.EPOCH_MICROS
+                + scheduler.getNowMicros()
+                - cut.getTs()
+                + (allowsSkips ? cut.getSkippedMicros() : 0);
         checkInvariant("TimestampsFollowRealTime", lossMicros > -1_000 && lossMicros < MAX_CLOCK_LOSS_MICROS);
         long lastCommitTs = cut.getPreviousTs();
         for (ShardRange range : cut.getRangesList()) {

@@ -1,5 +1,6 @@
 package io.tidemark.controller.simulation;
 
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Role;
@@ -87,6 +88,18 @@ final class SimulatedNode {
                             latestTs >= reply.getCommandResult().getTs());
                     handler.accept(reply.getCommandResult());
                 });
+    }
+
+    /** Calls {@code handler} at once with the failure of {@code command}. */
+    void submitFallibleCommand(Command command, Consumer<TidemarkException> handler) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        var _ = reply.whenComplete((_, failure) -> {
+            if (failure instanceof TidemarkException error) {
+                handler.accept(error);
+            }
+        });
+        protocol.submitRequest(
+                Request.newBuilder().setCommand(IdentifiedCommand.newBuilder().setCommand(command)), reply);
     }
 
     void breakConnection(int index) {

@@ -189,14 +189,19 @@ public final class BatchWriter {
         Commit commit = commitRequest(Batch.createRequest(operations), batch);
         Map<String, StoredDocument> versionsById = collection.getDocumentsById(
                 operations.stream()
-                        .filter(operation -> operation.getRank() != null)
+                        .filter(operation -> operation.getRank() != null || new DocumentParts(operation).hasPatches())
                         .toList(),
                 request -> request.withSnapshotTs(commit.ts()).withFields(List.of()));
         for (Operation operation : operations) {
             StoredDocument stored = versionsById.get(operation.getId());
             List<Patch> patches = listPatches(operation, stored, commit.ts());
-            for (Patch patch : patches) {
-                commitRequest(WriteRequest.ofPatches(List.of(patch)), batch);
+            if (!patches.isEmpty() && stored != null) {
+                new PartWriter(
+                                collection,
+                                operation,
+                                patch -> commitRequest(WriteRequest.ofPatches(List.of(patch)), batch)
+                                        .ts())
+                        .commitPatches(patches, stored);
             }
             if (!patches.isEmpty() || commit.hasApplied(operation, stored, isRepeated)) {
                 appliedOperations.add(operation);

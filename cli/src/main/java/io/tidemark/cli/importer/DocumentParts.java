@@ -39,6 +39,17 @@ final class DocumentParts {
         return markerName != null;
     }
 
+    boolean hasPatches() {
+        return parts.size() > 1;
+    }
+
+    /** Returns {@code patch} without the attributes {@code storedNames}, except for the marker. */
+    static Patch omitAttributes(Patch patch, Set<String> storedNames) {
+        Map<String, @Nullable Object> attributes = new LinkedHashMap<>(patch.attributes());
+        attributes.keySet().removeIf(name -> storedNames.contains(name) && !name.startsWith(MARKER_PREFIX));
+        return new Patch(patch.id(), attributes);
+    }
+
     Document createUpsert() {
         Document document = operation.document();
         if (parts.size() == 1) {

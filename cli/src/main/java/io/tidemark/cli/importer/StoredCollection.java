@@ -1,6 +1,7 @@
 package io.tidemark.cli.importer;
 
 import io.tidemark.api.Limits;
+import io.tidemark.client.ChangesResponse;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClient;
@@ -13,6 +14,9 @@ import java.util.function.UnaryOperator;
 /** Reads the collection that an import writes. */
 public interface StoredCollection {
     List<StoredDocument> getDocuments(GetRequest request);
+
+    /** Returns the page of the change feed after {@code afterTs}. */
+    ChangesResponse getChanges(long afterTs);
 
     /** Returns a snapshot that has every acknowledged write. */
     long getLatestTs();
@@ -39,11 +43,17 @@ public interface StoredCollection {
 
     /** A collection of a running cluster. */
     record Remote(TidemarkClient client, String name) implements StoredCollection {
+        private static final int CHANGE_PAGE_SIZE = 1000;
 
         @Override
         public List<StoredDocument> getDocuments(GetRequest request) {
             return client.getDocuments(name, request.withTimeoutMs(Limits.MAX_TIMEOUT_MS))
                     .documents();
+        }
+
+        @Override
+        public ChangesResponse getChanges(long afterTs) {
+            return client.getChanges(name, afterTs, CHANGE_PAGE_SIZE);
         }
 
         @Override

@@ -1,15 +1,18 @@
 package io.tidemark.cli.importer;
 
 import io.tidemark.client.ApiError;
+import io.tidemark.client.ChangesResponse;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
 import io.tidemark.verifier.reference.WriteResolver;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A collection with the reference's write semantics. Every read sees the latest write. */
 final class FakeCollection implements StoredCollection {
+    private final List<ChangesResponse.Change> changes = new ArrayList<>();
     private WriteResolver reference = new WriteResolver();
     private long lastCommitTs;
     private long resumedTs;
@@ -41,6 +44,7 @@ final class FakeCollection implements StoredCollection {
 
     synchronized long commitWrite(WriteRequest request) {
         reference.resolveWrite(++lastCommitTs, request);
+        changes.add(new ChangesResponse.Change(lastCommitTs, request));
         return lastCommitTs;
     }
 
@@ -66,5 +70,14 @@ final class FakeCollection implements StoredCollection {
     @Override
     public synchronized long getLatestTs() {
         return lastCommitTs;
+    }
+
+    @Override
+    public synchronized ChangesResponse getChanges(long afterTs) {
+        return changes.stream()
+                .filter(change -> change.commitTs() > afterTs)
+                .findFirst()
+                .map(change -> new ChangesResponse(List.of(change), change.commitTs()))
+                .orElse(new ChangesResponse(List.of(), lastCommitTs));
     }
 }

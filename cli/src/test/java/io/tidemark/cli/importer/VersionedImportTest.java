@@ -12,6 +12,7 @@ import io.tidemark.client.WriteRequest;
 import java.io.ByteArrayInputStream;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -203,6 +204,61 @@ class VersionedImportTest {
         interruptImport(createDocument(600, "x"), 1);
 
         assertThatThrownBy(() -> importDocument(createDocument(600, "y"))).hasMessageContaining("was interrupted");
+    }
+
+    @Test
+    void patchesOfARowNeverReachADocumentThatReplacedIt() {
+        for (Long rowVersion : Arrays.asList(5L, null)) {
+            for (Long laterVersion : Arrays.asList(6L, null)) {
+                for (int writeCount = 1; writeCount <= 3; writeCount++) {
+                    Document later = new Document("a", "refund", Map.of("status", "solved")).withVersion(laterVersion);
+
+                    importWithConcurrentWrite(
+                            createDocument(900, "x").withVersion(rowVersion),
+                            writeCount,
+                            WriteRequest.ofUpserts(List.of(later)));
+
+                    assertThat(collection.listDocuments().getFirst().attributes())
+                            .isEqualTo(later.attributes());
+                }
+            }
+        }
+    }
+
+    @Test
+    void concurrentPatchOrVoidUpsertLeavesARowComplete() {
+        Document document = createDocument(900, "x");
+        Map<String, Object> expected = new LinkedHashMap<>(document.attributes());
+        expected.put("status", "solved");
+        WriteRequest patch = WriteRequest.ofPatches(List.of(new Patch("a", Map.of("status", "solved"))));
+        WriteRequest voidUpsert = WriteRequest.ofUpserts(List.of(new Document("a", "old").withVersion(4L)));
+        for (int writeCount = 1; writeCount <= 3; writeCount++) {
+            for (Long version : Arrays.asList(5L, null)) {
+                importWithConcurrentWrite(document.withVersion(version), writeCount, patch);
+                assertThat(collection.listDocuments().getFirst().attributes()).isEqualTo(expected);
+            }
+            importWithConcurrentWrite(document, writeCount, voidUpsert, patch);
+            assertThat(collection.listDocuments().getFirst().attributes()).isEqualTo(expected);
+        }
+    }
+
+    /** Commits {@code requests} after the first {@code writeCount} writes of the import. */
+    private void importWithConcurrentWrite(Document document, int writeCount, WriteRequest... requests) {
+        collection = new FakeCollection();
+        writer = new BatchWriter(
+                request -> {
+                    if (collection.getLatestTs() == writeCount) {
+                        Stream.of(requests).forEach(collection::commitWrite);
+                    }
+                    return collection.commitWrite(request);
+                },
+                collection,
+                _ -> {},
+                new ImportCounts(),
+                1,
+                1);
+        writer.addOperation(new Operation(document, false, "file", 1));
+        writer.flushBatches();
     }
 
     private void interruptImport(Document document, int writeCount) {

@@ -241,9 +241,15 @@ final class WriteSender {
         if (body.length > MAX_REQUEST_BYTES) {
             ObjectNode operations = Json.MAPPER.valueToTree(request);
             operations.removeIf(field -> !field.isArray() || field.isEmpty());
+            String query = "?timeout_ms=" + timeoutMs + "&commit_deadline_ts=" + request.commitDeadlineTs();
+            if (operations.size() == 1
+                    && request.patches().size() == 1
+                    && operations.path("patches").path(0) instanceof ObjectNode patch
+                    && patch.hasNonNull("if_commit_ts")) {
+                query += "&if_commit_ts=" + patch.remove("if_commit_ts");
+            }
             byte[] compactBody = Json.MAPPER.writeValueAsBytes(operations);
             if (compactBody.length <= MAX_REQUEST_BYTES) {
-                String query = "?timeout_ms=" + timeoutMs + "&commit_deadline_ts=" + request.commitDeadlineTs();
                 return new Call("POST", path + query, compactBody, timeoutMs, false);
             }
         }

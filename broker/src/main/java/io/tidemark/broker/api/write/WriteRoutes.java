@@ -3,6 +3,7 @@ package io.tidemark.broker.api.write;
 import io.tidemark.api.Limits;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.HistoryPosition;
+import io.tidemark.api.proto.Operation;
 import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.http.BodyParser;
@@ -34,7 +35,7 @@ public record WriteRoutes(
                         Method.POST,
                         path + "/write",
                         "write",
-                        List.of("timeout_ms", "commit_deadline_ts"),
+                        List.of("timeout_ms", "commit_deadline_ts", "if_commit_ts"),
                         this::commitWrite),
                 new JsonRoute(
                         Method.GET,
@@ -49,6 +50,7 @@ public record WriteRoutes(
         int timeoutMs = (int) exchange.getIntegerParameter("timeout_ms", 1, Limits.MAX_TIMEOUT_MS)
                 .orElse(WriteParser.DEFAULT_TIMEOUT_MS);
         OptionalLong commitDeadlineTs = exchange.getIntegerParameter("commit_deadline_ts", 0, JsonInput.MAX_TIMESTAMP);
+        OptionalLong ifCommitTs = exchange.getIntegerParameter("if_commit_ts", 0, JsonInput.MAX_TIMESTAMP);
         byte[] body = exchange.readBody();
         // The timeout starts after the upload, so that a slow link cannot use it up.
         long arrivalNanos = System.nanoTime();
@@ -63,9 +65,22 @@ public record WriteRoutes(
                 new Deadline(
                         arrivalNanos,
                         BodyParser.boundTimeoutMs(body, content -> WriteParser.scanTimeoutMs(content, timeoutMs))));
+        ifCommitTs.ifPresent(ts -> setPatchCondition(parsed.request(), ts));
         long commitTs = new PatchGuard(view, collections, writes, documents)
                 .commitWrite(name, parsed.request(), parsed.deadline(), exchange.memory());
         return json -> json.writeNumberProperty("commit_ts", commitTs);
+    }
+
+    /** A patch that fills the body has no room for its condition. */
+    private static void setPatchCondition(WriteRequest request, long ifCommitTs) {
+        List<Operation.Builder> operations = request.operations();
+        if (operations.size() != 1
+                || !operations.getFirst().getIsPatch()
+                || operations.getFirst().hasIfCommitTs()) {
+            throw JsonInput.createFailure(
+                    "The query parameter if_commit_ts needs a body with one patch, which has no 'if_commit_ts' itself");
+        }
+        operations.getFirst().setIfCommitTs(ifCommitTs);
     }
 
     private JsonBody readChanges(Exchange exchange) {

@@ -97,6 +97,8 @@ abstract class BrokerFixture {
                         KindCase.CREATE_COLLECTION,
                         KindCase.DROP_COLLECTION,
                         KindCase.PUBLISH_COLLECTION,
+                        KindCase.FENCE_COPY,
+                        KindCase.HOLD_WRITES,
                         KindCase.SET_INDEXING_PAUSED,
                         KindCase.SET_PIN);
     }

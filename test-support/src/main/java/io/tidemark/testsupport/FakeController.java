@@ -263,6 +263,8 @@ public class FakeController implements ControllerClient, ClusterView {
                 result.setCollection(publishCollection(
                         command.getPublishCollection().getSourceName(),
                         command.getPublishCollection().getName()));
+            case FENCE_COPY -> result.setCollection(publishCollection(command.getFenceCopy(), command.getFenceCopy()));
+            case HOLD_WRITES -> {}
             case SET_INDEXING_PAUSED -> isIndexingPaused = command.getSetIndexingPaused();
             case REVOKE_BATCHES -> sequencer.revokeBatches(command.getRevokeBatches());
             case SET_PIN -> {

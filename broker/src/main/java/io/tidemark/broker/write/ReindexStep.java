@@ -6,12 +6,14 @@ import io.tidemark.api.CollectionNames;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.log.LogClient.Change;
 import io.tidemark.api.log.LogClient.ChangePage;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.HoldWrites;
+import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.PublishCollection;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.catalog.CollectionService;
@@ -21,9 +23,10 @@ import io.tidemark.broker.search.ReadOpener;
 import io.tidemark.broker.snapshot.SnapshotRequest;
 import io.tidemark.query.Deadline;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * One request's part of a reindex's catch-up. Each round reads the changed ids from the original's feed, and writes their current
@@ -36,9 +39,12 @@ public final class ReindexStep {
     /** A step starts no further round after this time. */
     private static final Duration CATCH_UP_DURATION = Duration.ofSeconds(1);
 
+    /** A step starts no further record of a round after this time, so that it can return its position. */
+    private static final Duration MAX_COPY_DURATION = Duration.ofSeconds(10);
+
     private static final Duration MAX_HOLD = Duration.ofSeconds(1);
 
-    /** Writes are held only after a round that was this short. */
+    /** Writes are held only after a round that was this short, or that had one record and so cannot get shorter. */
     private static final Duration MAX_LAST_ROUND = MAX_HOLD.multipliedBy(3).dividedBy(4);
 
     public record Services(
@@ -48,26 +54,40 @@ public final class ReindexStep {
             DocumentService documents,
             ReadOpener opener) {}
 
+    /** The copy has every write through {@code throughTs}, and the first {@code operationCount} operations of the next. */
+    public record Position(long throughTs, int operationCount) {}
+
     /**
-     * @param throughTs the copy has every write through this timestamp
+     * @param roundDuration that of the last whole round before the hold
+     * @param hasReachedEnd whether the last round copied all writes that preceded it
      * @param publishedTs 0 if the copy is still hidden
      */
-    public record Result(long throughTs, long latestTs, boolean hasHeldWrites, long publishedTs) {}
+    public record Result(
+            Position position,
+            long latestTs,
+            Duration roundDuration,
+            boolean hasReachedEnd,
+            boolean hasHeldWrites,
+            long publishedTs) {}
 
     private final Services services;
     private final String copyName;
     private final String name;
     private final Deadline deadline;
     private final Reservation memory;
-    private long throughTs;
+    private final Stopwatch stopwatch = Stopwatch.createStarted();
+    private Position position;
+    private Duration roundDuration = Duration.ZERO;
+    private boolean hasReachedEnd;
     private boolean hasHeldWrites;
+    private int recordCount;
 
-    /** @param afterTs the copy's {@code created_ts}, or the {@code throughTs} of an earlier step */
-    public ReindexStep(Services services, String copyName, long afterTs, Deadline deadline, Reservation memory) {
+    /** @param position the copy's {@code created_ts}, or the result of an earlier step */
+    public ReindexStep(Services services, String copyName, Position position, Deadline deadline, Reservation memory) {
         this.services = services;
         this.copyName = copyName;
         this.name = CollectionNames.getBaseName(copyName);
-        this.throughTs = afterTs;
+        this.position = position;
         this.deadline = deadline;
         this.memory = memory;
     }
@@ -81,7 +101,7 @@ public final class ReindexStep {
         } catch (TidemarkException failure) {
             publishedTs = findEarlierPublication(failure);
         }
-        return new Result(throughTs, getLatestTs(), hasHeldWrites, publishedTs);
+        return new Result(position, getLatestTs(), roundDuration, hasReachedEnd, hasHeldWrites, publishedTs);
     }
 
     /** A command or a step whose response was lost may have published the copy. Otherwise this throws. */
@@ -93,22 +113,27 @@ public final class ReindexStep {
         }
         throw failure.getCode() == ErrorCode.COMMIT_UNKNOWN
                 ? new TidemarkException(
-                        ErrorCode.UNAVAILABLE, "The log did not confirm a write to '" + copyName + "'; retry")
+                        ErrorCode.UNAVAILABLE, "The controller did not confirm a command for '" + copyName + "'; retry")
                 : failure;
     }
 
     /** Returns true once the rounds reach the end of the feed, are short, and have stopped getting much shorter. */
     private boolean catchUp(Collection copy) {
-        Stopwatch step = Stopwatch.createStarted();
         Duration previousRound = MAX_LAST_ROUND;
         while (true) {
             Stopwatch round = Stopwatch.createStarted();
-            boolean canSwitch = copyChanges(copy) && round.elapsed().compareTo(MAX_LAST_ROUND) < 0;
-            if (step.elapsed().compareTo(CATCH_UP_DURATION) > 0
-                    || (canSwitch && round.elapsed().compareTo(previousRound.dividedBy(2)) > 0)) {
+            int previousRecordCount = recordCount;
+            if (!tryCopyChanges(copy)) {
+                return false;
+            }
+            roundDuration = round.elapsed();
+            boolean canSwitch = hasReachedEnd
+                    && (roundDuration.compareTo(MAX_LAST_ROUND) < 0 || recordCount - previousRecordCount <= 1);
+            if (stopwatch.elapsed().compareTo(CATCH_UP_DURATION) > 0
+                    || (canSwitch && roundDuration.compareTo(previousRound.dividedBy(2)) > 0)) {
                 return canSwitch;
             }
-            previousRound = round.elapsed();
+            previousRound = roundDuration;
         }
     }
 
@@ -121,7 +146,10 @@ public final class ReindexStep {
         var _ = submitCommand(Command.newBuilder()
                 .setHoldWrites(HoldWrites.newBuilder().setCopyName(copyName).setDurationMs(MAX_HOLD.toMillis())));
         do {
-            if (copyChanges(copy)) {
+            if (!tryCopyChanges(copy)) {
+                break;
+            }
+            if (hasReachedEnd) {
                 try {
                     return publishCopy(copy);
                 } catch (TidemarkException refusal) {
@@ -142,9 +170,23 @@ public final class ReindexStep {
                                 .setSourceName(copyName)
                                 .setName(name)
                                 .setDropsPredecessor(true)
-                                .setCopiedThroughTs(throughTs)
+                                .setCopiedThroughTs(position.throughTs())
                                 .setCommitDeadlineTs(Long.MAX_VALUE)))
                 .getTs();
+    }
+
+    /** Returns false if the step must end with its position. After a failure, the next would write the same records again. */
+    private boolean tryCopyChanges(Collection copy) {
+        hasReachedEnd = false;
+        try {
+            hasReachedEnd = copyChanges(copy);
+            return true;
+        } catch (TidemarkException failure) {
+            if (recordCount == 0 || !failure.getCode().isRetryable()) {
+                throw failure;
+            }
+            return false;
+        }
     }
 
     /** Runs one round. Returns false if the feed's page ended before the writes that preceded the round. */
@@ -153,34 +195,53 @@ public final class ReindexStep {
         ChangePage page = services.writes()
                 .readChanges(
                         name,
-                        HistoryPosition.newBuilder().setTs(throughTs).build(),
+                        HistoryPosition.newBuilder().setTs(position.throughTs()).build(),
                         MAX_ROUND_REQUEST_COUNT,
                         deadline,
                         memory)
                 .page();
-        Set<ByteString> remainingIds = new LinkedHashSet<>();
-        page.changes()
-                .forEach(change ->
-                        change.record().getOperationsList().forEach(operation -> remainingIds.add(operation.getId())));
-        if (!remainingIds.isEmpty()) {
+        Map<ByteString, Position> positionsById = findFirstPositions(page);
+        if (!positionsById.isEmpty()) {
+            List<ByteString> ids = List.copyOf(positionsById.keySet());
+            CopyWriter writer = new CopyWriter(
+                    services.writes(),
+                    copy,
+                    ids,
+                    deadline,
+                    nextId -> recordProgress(Objects.requireNonNull(positionsById.get(nextId))));
             // The copy's published_ts is the fence. A delayed step must not read below it, where it could undo a later
             // step.
-            CopyWriter writer = new CopyWriter(services.writes(), copy, deadline);
-            services.documents()
-                    .visitStates(
-                            name,
-                            List.copyOf(remainingIds),
-                            SnapshotRequest.createFresh(Math.max(page.throughTs(), copy.getPublishedTs())),
-                            deadline,
-                            state -> {
-                                remainingIds.remove(state.getId());
-                                writer.addState(state);
-                            });
-            remainingIds.forEach(writer::addAbsentId);
-            writer.flushOperations();
+            SnapshotRequest snapshot = SnapshotRequest.createFresh(Math.max(page.throughTs(), copy.getPublishedTs()));
+            services.documents().visitStates(name, ids, snapshot, deadline, writer::addState);
+            writer.finishIds();
+            recordCount++;
         }
-        throughTs = page.throughTs();
-        return throughTs >= startTs;
+        position = new Position(page.throughTs(), page.changes().isEmpty() ? position.operationCount() : 0);
+        return page.throughTs() >= startTs;
+    }
+
+    /** Returns the ids of the uncopied operations in feed order, each with the position before its first operation. */
+    private Map<ByteString, Position> findFirstPositions(ChangePage page) {
+        Map<ByteString, Position> positionsById = new LinkedHashMap<>();
+        Position start = position;
+        for (Change change : page.changes()) {
+            List<Operation> operations = change.record().getOperationsList();
+            for (int index = start.operationCount(); index < operations.size(); index++) {
+                positionsById.putIfAbsent(operations.get(index).getId(), new Position(start.throughTs(), index));
+            }
+            start = new Position(change.commitTs(), 0);
+        }
+        return positionsById;
+    }
+
+    private void recordProgress(Position copied) {
+        position = copied;
+        recordCount++;
+        if (stopwatch.elapsed().compareTo(MAX_COPY_DURATION) > 0) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "The step has copied to '" + copyName + "' for " + MAX_COPY_DURATION.toSeconds() + " s; retry");
+        }
     }
 
     private CommandResult submitCommand(Command.Builder command) {

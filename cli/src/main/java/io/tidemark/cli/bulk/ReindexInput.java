@@ -1,5 +1,6 @@
 package io.tidemark.cli.bulk;
 
+import com.google.common.base.Stopwatch;
 import io.tidemark.api.Limits;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.LoadStatus;
@@ -21,6 +22,9 @@ public record ReindexInput(TidemarkClient client, String collection, CollectionI
     private static final int PAGE_SIZE = 5000;
     private static final int ESTIMATED_ROW_BYTES = 16 << 10;
     private static final int MAX_SWITCH_ATTEMPT_COUNT = 20;
+
+    /** Limits the time in which the rounds reach the end of the feed, but stay too long for a switch. */
+    private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(10);
 
     /** Lets the delayed writes commit before the next attempt delays others. */
     private static final Duration SWITCH_RETRY_DELAY = Duration.ofSeconds(2);
@@ -61,23 +65,39 @@ public record ReindexInput(TidemarkClient client, String collection, CollectionI
     @Override
     public void preparePublication(LoadStatus status) throws IOException, InterruptedException {
         long throughTs = status.getCollection().getCreatedTs();
+        int operationCount = 0;
         int attemptCount = 0;
-        while (attemptCount < MAX_SWITCH_ATTEMPT_COUNT) {
-            JsonNode step = client.advanceReindex(status.getCollection().getName(), throughTs);
+        Stopwatch sinceProgress = Stopwatch.createStarted();
+        while (true) {
+            JsonNode step = client.advanceReindex(status.getCollection().getName(), throughTs, operationCount);
             if (step.required("published_ts").longValue() != 0) {
                 return;
             }
             throughTs = step.required("through_ts").longValue();
+            operationCount = step.required("operation_count").intValue();
             messages.accept(String.format(
                     Locale.ROOT,
                     "The copy is %.1f s behind",
                     (step.required("latest_ts").longValue() - throughTs) / 1e6));
             if (step.required("held_writes").booleanValue()) {
-                attemptCount++;
+                if (++attemptCount == MAX_SWITCH_ATTEMPT_COUNT) {
+                    throw createSwitchFailure("interrupted " + attemptCount + " attempts to switch", step);
+                }
                 Thread.sleep(SWITCH_RETRY_DELAY);
+            } else if (!step.required("reached_end").booleanValue()) {
+                sinceProgress.reset().start();
+            } else if (sinceProgress.elapsed().compareTo(CONVERGENCE_TIMEOUT) > 0) {
+                throw createSwitchFailure(
+                        "prevented a switch for " + CONVERGENCE_TIMEOUT.toMinutes() + " minutes", step);
             }
         }
-        throw new IOException("Writes to '" + collection + "' interrupted " + MAX_SWITCH_ATTEMPT_COUNT
-                + " attempts to switch; raise their timeout_ms or lower their rate, and repeat the command");
+    }
+
+    private IOException createSwitchFailure(String cause, JsonNode step) {
+        return new IOException(
+                "Writes to '" + collection + "' " + cause + ". Copying the latest ones took "
+                        + step.required("round_ms").longValue()
+                        + " ms, and a switch delays writes for at most 1 s and a third of"
+                        + " their timeout_ms. Raise that, lower their rate, or pause them if commits are slow, and repeat the command");
     }
 }

@@ -312,12 +312,12 @@ public final class TidemarkClient implements AutoCloseable {
     }
 
     /** Sends one step of {@code tidemark reindex}. Its format is not part of the API. */
-    public JsonNode advanceReindex(String copy, long afterTs) {
+    public JsonNode advanceReindex(String copy, long afterTs, int operationCount) {
         return transport.executeCall(
                 new Call(
                         "POST",
                         "/v1/admin/reindex",
-                        Map.of("copy", copy, "after_ts", afterTs),
+                        Map.of("copy", copy, "after_ts", afterTs, "operation_count", operationCount),
                         REINDEX_STEP_TIMEOUT_MS,
                         true),
                 JsonNode.class);

@@ -12,7 +12,6 @@ import io.tidemark.storage.ObjectStore;
 import io.tidemark.testsupport.FakeController;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -78,7 +77,7 @@ class UnusedCachesTest {
         new UnusedCaches(directory, Set.of(Role.VECTOR_READER), controller)
                 .deleteCaches(new VerifiedStore(store, controller));
 
-        assertThat(directory.resolve("store/a1-p0-1.rows")).hasSize(16);
+        assertThat(directory.resolve("store/a1-p0-1.rows")).hasSize(256);
         assertThat(file).doesNotExist();
     }
 
@@ -104,11 +103,9 @@ class UnusedCachesTest {
 
     private Path createCurrentCopy() throws IOException {
         CRC32 checksum = new CRC32();
-        checksum.update(new byte[8]);
-        byte[] content = ByteBuffer.allocate(16)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .putLong(8, checksum.getValue())
-                .array();
+        checksum.update(new byte[248]);
+        byte[] content =
+                ByteBuffer.allocate(256).putLong(248, checksum.getValue()).array();
         controller.setManifest(PartitionManifest.newBuilder()
                 .addSegments(SegmentInfo.newBuilder()
                         .setName("a1-p0-1")

@@ -16,6 +16,7 @@ import io.tidemark.log.proto.Batch;
 import io.tidemark.log.proto.BatchId;
 import io.tidemark.log.proto.Entry;
 import io.tidemark.log.proto.EntryPage;
+import io.tidemark.raft.CommittedEntry;
 import io.tidemark.raft.RaftHost;
 import io.tidemark.raft.RaftMember;
 import io.tidemark.raft.ReplicatedStateMachine;
@@ -101,8 +102,9 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     }
 
     @Override
-    public long getKnownCommittedIndex() {
-        return getSequencedIndex();
+    public CommittedEntry findKnownCommittedEntry() {
+        LogShard shard = LogFormat.getShard(controller.getView(), shardId);
+        return new CommittedEntry(shard.getSequencedTerm(), shard.getSequencedIndex());
     }
 
     @Override

@@ -20,15 +20,15 @@ final class ChecksummedFiles {
 
     /** Replaces {@code path} atomically and durably. */
     static void writeFile(Path path, Path temporaryPath, ByteString payload) throws IOException {
+        DurableFiles.replaceFile(path, Files.write(temporaryPath, addHeader(payload)));
+    }
+
+    static byte[] addHeader(ByteString payload) {
         byte[] header = ByteBuffer.allocate(HEADER_BYTES)
                 .putInt(FORMAT_VERSION)
                 .putInt(computeChecksum(FORMAT_VERSION, payload))
                 .array();
-        DurableFiles.replaceFile(
-                path,
-                Files.write(
-                        temporaryPath,
-                        ByteString.copyFrom(header).concat(payload).toByteArray()));
+        return ByteString.copyFrom(header).concat(payload).toByteArray();
     }
 
     static ByteString readFile(Path path) throws IOException {

@@ -67,6 +67,7 @@ final class GuardedTransport implements RaftServerRpc {
     private final String groupName;
     private final KnownMembership membership;
     private final RecoveryGuard guard;
+    private final LogCompleteness completeness;
     private final CheckedRunnable<IOException> candidacyCheck;
     private final Supplier<MemberStatus> ownStatus;
     private final CallStreams<RatisMessage, RatisMessage> appendStreams;
@@ -79,12 +80,14 @@ final class GuardedTransport implements RaftServerRpc {
             NodeContext context,
             KnownMembership membership,
             RecoveryGuard guard,
+            LogCompleteness completeness,
             CheckedRunnable<IOException> candidacyCheck,
             Supplier<MemberStatus> ownStatus) {
         this.context = context;
         this.groupName = membership.getLatest().getGroupName();
         this.membership = membership;
         this.guard = guard;
+        this.completeness = completeness;
         this.candidacyCheck = candidacyCheck;
         this.ownStatus = ownStatus;
         this.appendStreams = new CallStreams<>(RaftServiceGrpc.getStreamAppendsMethod(), context::getChannel);
@@ -157,6 +160,10 @@ final class GuardedTransport implements RaftServerRpc {
         if (!guard.isVoteAllowed(request.getPreVote(), request.getCandidateTerm(), lastEntry)) {
             throw new IOException("A recovering member of " + groupName + " cannot take part in the election of term "
                     + request.getCandidateTerm() + " with last entry " + lastEntry);
+        }
+        String gap = completeness.findGap(lastEntry.getTerm(), lastEntry.getIndex());
+        if (gap != null) {
+            throw new IOException("The candidate cannot lead " + groupName + ": " + gap);
         }
     }
 

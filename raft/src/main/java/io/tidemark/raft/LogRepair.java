@@ -46,6 +46,11 @@ final class LogRepair {
      */
     static long repairLog(Path logDirectory, TermIndex snapshot) throws IOException {
         List<StoredSegment> segments = new ArrayList<>(StoredRaftLog.listSegments(logDirectory));
+        for (StoredSegment segment : segments) {
+            if (segment.isOpen()) {
+                StorageSync.persistOpenSegment(segment.path());
+            }
+        }
         long lastEntryTerm = repairTail(segments);
         while (!segments.isEmpty()) {
             StoredSegment first = segments.getFirst();
@@ -107,6 +112,7 @@ final class LogRepair {
     /**
      * Truncates an open segment after its last valid entry, and returns what remains. Ratis reports a partly written
      * entry as corruption, and one power loss can leave one on every member, so it must not cost the whole directory.
+     * {@link LogCompleteness} detects the truncation of a committed entry.
      */
     private static ValidPrefix truncateTornEntry(StoredSegment segment) throws IOException {
         ValidPrefix prefix = new ValidPrefix();

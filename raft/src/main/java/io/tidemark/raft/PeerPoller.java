@@ -35,6 +35,7 @@ final class PeerPoller implements Runnable {
     private final NodeContext context;
     private final KnownMembership membership;
     private final RecoveryGuard guard;
+    private final LogCompleteness completeness;
     private final BooleanSupplier isLive;
     private final Supplier<MemberStatus> ownStatus;
     private final Set<String> excludedAddresses;
@@ -44,12 +45,14 @@ final class PeerPoller implements Runnable {
             NodeContext context,
             KnownMembership membership,
             RecoveryGuard guard,
+            LogCompleteness completeness,
             BooleanSupplier isLive,
             Supplier<MemberStatus> ownStatus,
             Set<String> excludedAddresses) {
         this.context = context;
         this.membership = membership;
         this.guard = guard;
+        this.completeness = completeness;
         this.isLive = isLive;
         this.ownStatus = ownStatus;
         this.excludedAddresses = excludedAddresses;
@@ -86,13 +89,22 @@ final class PeerPoller implements Runnable {
                     .forEach(address -> pollPeer(address, latest));
             return;
         }
-        Set<String> peersAhead;
+        MemberStatus status;
         try {
-            peersAhead = guard.listMembersAhead(ownStatus.get());
+            status = ownStatus.get();
         } catch (IllegalStateException _) {
             // Ratis has closed the log, so this member is about to be closed.
             return;
         }
+        String gap = completeness.findGap(status.getLastEntryTerm(), status.getLastEntryIndex());
+        if (gap != null && shouldWarn) {
+            LOG.warn(
+                    "This member cannot lead {}: {}. If the group has no leader, start a member that has those entries."
+                            + " If none is left, run `tidemark recover` into a new cluster",
+                    latest.getGroupName(),
+                    gap);
+        }
+        Set<String> peersAhead = guard.listMembersAhead(status);
         for (String address : Sets.union(peersAhead, Set.copyOf(listPeers(latest, Memberships.ELECTABLE)))) {
             String failure = pollPeer(address, latest);
             if (failure != null && shouldWarn && peersAhead.contains(address)) {

@@ -1,5 +1,6 @@
 package io.tidemark.raft;
 
+import com.google.common.collect.Maps;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMembership;
@@ -13,6 +14,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -143,14 +146,20 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
 
     @Override
     public void excludeMember(ExcludeMemberRequest request, StreamObserver<ExcludeMemberResponse> observer) {
-        ExcludeMemberResponse.Builder response = ExcludeMemberResponse.newBuilder();
+        SortedMap<String, RatisMember> waitingMembers = new TreeMap<>();
         groups.forEach((groupName, group) -> {
             RatisMember member = group.findMember();
-            if (member != null && member.acceptExclusion(request.getAddress())) {
-                response.addGroupNames(groupName);
+            if (member != null && member.isWaitingFor(request.getAddress())) {
+                waitingMembers.put(groupName, member);
             }
         });
-        if (response.getGroupNamesCount() > 0) {
+        ExcludeMemberResponse.Builder response = ExcludeMemberResponse.newBuilder()
+                .addAllGroupNames(waitingMembers.keySet())
+                .addAllIncompleteGroupNames(Maps.filterValues(waitingMembers, RatisMember::mayHaveLostEntries)
+                        .keySet());
+        if (!waitingMembers.isEmpty()
+                && (response.getIncompleteGroupNamesCount() == 0 || request.getAcceptsDataLoss())) {
+            waitingMembers.values().forEach(member -> member.acceptExclusion(request.getAddress()));
             excludedAddresses.add(request.getAddress());
         }
         observer.onNext(response.build());

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.apache.ratis.io.CorruptedFileException;
 
 /** Runs each group as a Ratis server in {@code raft/<group name>} of the node's data directory. */
 public final class RatisHost implements RaftHost {
@@ -66,16 +65,6 @@ public final class RatisHost implements RaftHost {
         return context.getConfig().dataDirectory().resolve("raft").resolve(groupName);
     }
 
-    /** Without it, a member would truncate a corrupt entry as a torn one, and no peer would restore it. */
-    private static void checkLogCompleteness(Path directory, long committedIndex) throws IOException {
-        long lastIndex = StoredRaftLog.readLastIndex(directory);
-        if (lastIndex < committedIndex) {
-            throw new CorruptedFileException(
-                    directory.toFile(),
-                    "the log ends at index " + lastIndex + ", but index " + committedIndex + " was committed");
-        }
-    }
-
     private RatisMember openMember(
             KnownMembership membership,
             int memberId,
@@ -85,28 +74,25 @@ public final class RatisHost implements RaftHost {
             throws IOException {
         recovery.prepareStart();
         Set<String> excluded = service.getExcludedAddresses();
-        boolean isSoleMember = membership.getLatest().getMembersCount() == 1;
+        boolean isSoleCopy = LogCompleteness.isSoleCopy(membership.getLatest());
         try {
-            if (isSoleMember) {
-                checkLogCompleteness(directory, stateMachine.getKnownCommittedIndex());
+            if (isSoleCopy) {
+                LogCompleteness.checkSoleCopy(directory, membership.getLatest(), stateMachine);
             }
-            return new RatisMember(
-                    context, membership, memberId, excluded, directory, stateMachine, recovery::handleFailure);
+            return new RatisMember(context, membership, memberId, excluded, directory, stateMachine, recovery);
         } catch (IOException | RuntimeException failure) {
             if (!StorageRepair.isCorruption(failure)) {
                 throw failure;
             }
-            if (isSoleMember) {
-                IOException refusal = new IOException(
-                        directory + " is corrupt, and its Raft group has no other member to copy from;"
-                                + " run `tidemark recover` from a backup or the object store into a new data directory",
-                        failure);
+            if (isSoleCopy) {
+                IOException refusal = new IOException(LogCompleteness.describeLoss(directory), failure);
                 failureHandler.accept(refusal);
                 throw refusal;
             }
+            CommittedEntry committed = CommittedEntryFile.readEntry(directory);
             StorageRepair.quarantineDirectory(directory, failure);
-            return new RatisMember(
-                    context, membership, memberId, excluded, directory, stateMachine, recovery::handleFailure);
+            CommittedEntryFile.replaceFile(directory, committed);
+            return new RatisMember(context, membership, memberId, excluded, directory, stateMachine, recovery);
         }
     }
 }

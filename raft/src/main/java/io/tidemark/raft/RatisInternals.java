@@ -140,10 +140,13 @@ final class RatisInternals {
     /**
      * Lets a member outside its latest configuration vote and stand for election, as Raft specifies. Ratis leaves it waiting
      * for a leader after a start, and stops it at its election timeout. See journal/bugs/leader-crash-during-removal-stops-group.md.
+     *
+     * @param electionCheck runs first on each election's thread, without a lock; an exception ends that election
      */
-    static void enableElections(RaftServer.Division division, VoteTimeout voteTimeout) {
+    static void enableElections(RaftServer.Division division, VoteTimeout voteTimeout, Runnable electionCheck) {
         // No other code of ours runs on an election's thread before that reads the configuration.
         Timekeeper electionTimer = () -> {
+            electionCheck.run();
             interceptElection(division, voteTimeout);
             return () -> 0;
         };

@@ -2,6 +2,7 @@ package io.tidemark.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Preconditions;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
@@ -22,11 +23,11 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -52,6 +53,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.Daemon;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -81,7 +83,10 @@ final class RatisMember implements AutoCloseable {
     private final KnownMembership membership;
     private final RecoveryGuard guard = new RecoveryGuard();
     private final VoteTimeout voteTimeout = new VoteTimeout();
+    private final CountDownLatch construction = new CountDownLatch(1);
     private final Path directory;
+    private final FullDiskRecovery diskRecovery;
+    private final LogCompleteness completeness;
     private final StorageSync storageSync;
     private final TermFile termFile;
     private final GuardedTransport transport;
@@ -108,12 +113,13 @@ final class RatisMember implements AutoCloseable {
             Set<String> excludedAddresses,
             Path directory,
             ReplicatedStateMachine delegate,
-            Consumer<Throwable> failureHandler)
+            FullDiskRecovery diskRecovery)
             throws IOException {
         context.markDirectory(directory);
         this.membership = membership;
         this.memberId = memberId;
         this.directory = directory;
+        this.diskRecovery = diskRecovery;
         groupName = membership.getLatest().getGroupName();
         groupId = RaftGroupId.valueOf(UUID.nameUUIDFromBytes(groupName.getBytes(UTF_8)));
         Path logDirectory = directory.resolve(groupId.getUuid().toString(), RaftStorageDirectory.CURRENT_DIR_NAME);
@@ -121,19 +127,23 @@ final class RatisMember implements AutoCloseable {
         storageSync = new StorageSync(logDirectory);
         termFile = new TermFile(logDirectory);
         ConfigurationFile configurationFile = new ConfigurationFile(logDirectory);
-        transport = new GuardedTransport(context, membership, guard, this::checkCandidacy, this::getStatus);
+        completeness = new LogCompleteness(directory, membership, delegate);
+        transport =
+                new GuardedTransport(context, membership, guard, completeness, this::checkCandidacy, this::getStatus);
         stateMachine = new StateMachineAdapter(
                 delegate,
                 storageSync,
                 configurationFile,
+                completeness,
                 failure -> {
                     if (isRunning) {
-                        failureHandler.accept(failure);
+                        diskRecovery.handleFailure(failure);
                     }
                 },
-                () -> handleStop(failureHandler),
+                this::handleStop,
                 () -> {
                     voteTimeout.resetBackoff();
+                    completeness.recordCatchUp();
                     LOG.info("Leading {} in term {}", groupName, getStatus().getTerm());
                     delegate.handleLeadership();
                 });
@@ -154,19 +164,31 @@ final class RatisMember implements AutoCloseable {
                 .setParameters(parameters)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setStateMachine(stateMachine)
+                .setThreadGroup(new ThreadGroup(groupName) {
+                    @Override
+                    public void uncaughtException(Thread thread, Throwable failure) {
+                        if (!isCausedByClosedLog(thread, failure)) {
+                            super.uncaughtException(thread, failure);
+                        }
+                    }
+                })
                 .build();
-        RatisInternals.startServer(server, groupId);
         try {
+            RatisInternals.startServer(server, groupId);
             division = server.getDivision(groupId);
             RatisInternals.replaceTermFile(division, termFile);
+            RatisInternals.enableElections(division, voteTimeout, this::checkElection);
             termFile.loadTerm();
             RatisInternals.allowCacheEviction(division.getRaftLog(), StoredRaftLog.listSegments(logDirectory));
             storageSync.syncAfterStart(context.getConfig().dataDirectory());
-            RatisInternals.enableElections(division, voteTimeout);
         } catch (IOException | RuntimeException failure) {
-            server.close();
+            construction.countDown();
+            try (completeness) {
+                server.close();
+            }
             throw failure;
         }
+        completeness.recordStart(getStatus());
         stateMachine.restoreLoadedState();
         applyBacklog = new ApplyBacklog(division);
         snapshotInstaller = new SnapshotInstaller(division, stateMachine, configurationFile);
@@ -175,24 +197,55 @@ final class RatisMember implements AutoCloseable {
         configurationChanger = new ConfigurationChanger(division, membership);
         leadershipMonitor = new LeadershipMonitor(groupName, directory, division, transport, configurationChanger);
         isRunning = true;
+        construction.countDown();
         leadershipMonitor.start();
-        // Nothing commits before the guard opens, so no entry is applied before the snapshot.
         pollerThread = Thread.ofPlatform()
                 .daemon()
                 .name(groupName + "-poller")
-                .start(new PeerPoller(context, membership, guard, this::isLive, this::getStatus, excludedAddresses));
+                .start(new PeerPoller(
+                        context, membership, guard, completeness, this::isLive, this::getStatus, excludedAddresses));
+    }
+
+    /**
+     * A member that is alone in its configuration sends no vote request, so nothing else would check its log, or keep it from
+     * applying an entry before its snapshot is restored.
+     */
+    private void checkElection() {
+        Uninterruptibles.awaitUninterruptibly(construction);
+        Preconditions.checkState(isRunning, "The member of %s is closed", groupName);
+        if (division.getRaftConf().getAllPeers().stream()
+                .allMatch(peer -> peer.getId().equals(division.getId()))) {
+            MemberStatus status = getStatus();
+            String gap = completeness.findGap(status.getLastEntryTerm(), status.getLastEntryIndex());
+            if (gap != null) {
+                IllegalStateException refusal =
+                        new IllegalStateException(LogCompleteness.describeLoss(directory), new IOException(gap));
+                diskRecovery.handleFailure(refusal);
+                throw refusal;
+            }
+        }
+    }
+
+    /**
+     * Ratis closes its log after a failed write, and its threads throw on that until the member is closed too. The thread group
+     * also has the threads that those threads start for the state machine.
+     */
+    private boolean isCausedByClosedLog(Thread thread, Throwable failure) {
+        return thread instanceof Daemon
+                && failure instanceof RuntimeException
+                && (diskRecovery.needsRestart() || !isRunning);
     }
 
     /**
      * Ratis stops a candidate that is in neither half of a joint configuration. That strikes a new member whose copy of the
      * log has just reached an earlier change.
      */
-    private void handleStop(Consumer<Throwable> failureHandler) {
+    private void handleStop() {
         if (!isRunning) {
             return;
         }
         if (ConfigurationChanger.isVoter(division)) {
-            failureHandler.accept(new IOException("Ratis stopped the state machine"));
+            diskRecovery.handleFailure(new IOException("Ratis stopped the state machine"));
         } else {
             hasLeftConfiguration = true;
         }
@@ -228,16 +281,22 @@ final class RatisMember implements AutoCloseable {
         }
     }
 
-    /**
-     * Returns false if this member needs neither a reply nor entries from {@code address}. The {@link PeerPoller} gives up
-     * those entries only after another request for them has failed.
-     */
-    boolean acceptExclusion(String address) {
+    /** Returns true if this member needs a reply or entries from {@code address}. */
+    boolean isWaitingFor(String address) {
+        return guard.listPendingMembers().contains(address)
+                || guard.listMembersAhead(getStatus()).contains(address);
+    }
+
+    boolean mayHaveLostEntries() {
+        return completeness.mayHaveLostEntries();
+    }
+
+    /** The {@link PeerPoller} gives up the entries that {@code address} has reported only after another request has failed. */
+    void acceptExclusion(String address) {
+        completeness.acceptLoss();
         if (guard.listPendingMembers().contains(address)) {
             guard.excludeMember(address);
-            return true;
         }
-        return guard.listMembersAhead(getStatus()).contains(address);
     }
 
     boolean hasDiskSpace() {
@@ -349,6 +408,7 @@ final class RatisMember implements AutoCloseable {
                 && division.getInfo().getLastAppliedIndex()
                         >= replayEndIndex.accumulateAndGet(commitIndex, Math::min)) {
             livenessExpiryNanos = System.nanoTime() + LIVENESS_TIMEOUT.toNanos();
+            completeness.recordCatchUp();
             long term = request.getLeaderTerm();
             if (followedTerm.getAndSet(term) != term) {
                 LOG.info("Following {} in term {}, caught up through index {}", groupName, term, commitIndex);
@@ -438,7 +498,12 @@ final class RatisMember implements AutoCloseable {
     }
 
     ByteString readCommand(long index) throws IOException {
-        LogEntryProto entry = EntryReader.readEntry(division.getRaftLog(), index);
+        LogEntryProto entry;
+        try {
+            entry = EntryReader.readEntry(division.getRaftLog(), index);
+        } catch (IllegalStateException failure) {
+            throw new IOException("Cannot read entry " + index + " of " + groupName, failure);
+        }
         if (entry == null) {
             throw new IOException("Entry " + index + " is not in the log of " + division.getMemberId());
         }
@@ -467,12 +532,12 @@ final class RatisMember implements AutoCloseable {
                         .orTimeout(STORAGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                         .join();
             }
-        } catch (CompletionException | IllegalArgumentException failure) {
+            storageSync.syncDirectory();
+            long startIndex = division.getRaftLog().getStartIndex();
+            return startIndex < 0 ? snapshot.getIndex() + 1 : startIndex;
+        } catch (CompletionException | IllegalArgumentException | IllegalStateException failure) {
             throw new IOException("Cannot purge " + groupName + " through index " + snapshot.getIndex(), failure);
         }
-        storageSync.syncDirectory();
-        long startIndex = division.getRaftLog().getStartIndex();
-        return startIndex < 0 ? snapshot.getIndex() + 1 : startIndex;
     }
 
     @Override
@@ -481,7 +546,9 @@ final class RatisMember implements AutoCloseable {
         pollerThread.interrupt();
         leadershipMonitor.close();
         inboundExecutor.shutdown();
-        server.close();
+        try (completeness) {
+            server.close();
+        }
         // If Ratis was already stopping the member, that call returned while another thread still held the directory's
         // lock.
         Stopwatch stopwatch = Stopwatch.createStarted();

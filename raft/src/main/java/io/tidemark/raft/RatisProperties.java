@@ -1,6 +1,7 @@
 package io.tidemark.raft;
 
 import io.tidemark.node.LogShardCapacity;
+import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -22,9 +23,16 @@ final class RatisProperties {
     private RatisProperties() {}
 
     static RaftProperties createProperties(Path directory) {
-        RaftProperties properties = new RaftProperties();
+        RaftProperties properties = new RaftProperties() {
+            /** As a string property, the path would be split at commas, and would have its variables expanded. */
+            @Override
+            public List<File> getFiles(String name, List<File> defaultValue) {
+                return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+                        ? List.of(directory.toAbsolutePath().toFile())
+                        : super.getFiles(name, defaultValue);
+            }
+        };
         RaftConfigKeys.Rpc.setType(properties, new GuardedRpcType());
-        RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
 
         // Ratis checks once a timeout, so it takes up to two to notice a failed leader; see journal/failover-gaps.md.
         Rpc.setTimeoutMin(properties, toTimeDuration(MIN_ELECTION_TIMEOUT.toMillis()));

@@ -1,6 +1,7 @@
 package io.tidemark.raft;
 
 import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 
 /** Lets a state machine outlive a Ratis server: the next server replays committed entries that it has already applied. */
 final class ReplayFilter implements ReplicatedStateMachine {
@@ -26,8 +27,8 @@ final class ReplayFilter implements ReplicatedStateMachine {
     }
 
     @Override
-    public long getKnownCommittedIndex() {
-        return delegate.getKnownCommittedIndex();
+    public @Nullable CommittedEntry findKnownCommittedEntry() {
+        return delegate.findKnownCommittedEntry();
     }
 
     @Override

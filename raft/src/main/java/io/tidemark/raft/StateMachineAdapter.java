@@ -43,6 +43,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     private final Runnable leadershipListener;
     private final StorageSync storageSync;
     private final ConfigurationFile configurationFile;
+    private final LogCompleteness completeness;
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
     private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
@@ -55,12 +56,14 @@ final class StateMachineAdapter extends BaseStateMachine {
             ReplicatedStateMachine delegate,
             StorageSync storageSync,
             ConfigurationFile configurationFile,
+            LogCompleteness completeness,
             Consumer<Throwable> failureHandler,
             Runnable stopListener,
             Runnable leadershipListener) {
         this.stopListener = stopListener;
         this.storageSync = storageSync;
         this.configurationFile = configurationFile;
+        this.completeness = completeness;
         this.leadershipListener = leadershipListener;
         this.delegate = delegate;
         this.failureHandler = failureHandler;
@@ -185,7 +188,11 @@ final class StateMachineAdapter extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         ByteString result;
         try {
+            completeness.recordAppliedEntry(entry.getTerm(), entry.getIndex());
             result = delegate.applyEntry(entry.getTerm(), entry.getIndex(), getCommand(entry));
+        } catch (IOException failure) {
+            failureHandler.accept(failure);
+            throw new UncheckedIOException(failure);
         } catch (RuntimeException | Error failure) {
             failureHandler.accept(failure);
             throw failure;

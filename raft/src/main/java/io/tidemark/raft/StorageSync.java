@@ -2,6 +2,8 @@ package io.tidemark.raft;
 
 import static io.tidemark.platform.DurableFiles.syncPath;
 
+import io.tidemark.platform.DiskLimits;
+import io.tidemark.platform.DurableFiles;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -30,9 +32,23 @@ final class StorageSync implements StateMachine.DataApi {
         this.logDirectory = logDirectory;
     }
 
-    /** Syncs the directories that a first start created, and the entries that a killed process left in the page cache. */
+    /**
+     * Makes the readable content of a stopped member's open segment durable. An fsync would not: the previous one may have
+     * failed. Ratis closes a segment only after a successful fsync, and closes none after a failed one.
+     */
+    static void persistOpenSegment(Path segment) throws IOException {
+        Path temporaryPath = segment.resolveSibling("segment.tmp");
+        Files.deleteIfExists(temporaryPath);
+        long sizeBytes = Files.size(segment);
+        // A member on a full disk must still open, because only then can it delete its log.
+        if (sizeBytes <= DiskLimits.getDisk(segment).readUnreservedBytes() || !DurableFiles.isStoredOnDisk(segment)) {
+            DiskLimits.claimRecoverySpace(segment, sizeBytes);
+            DurableFiles.rewriteFile(segment, temporaryPath);
+        }
+    }
+
+    /** Syncs the directories that a first start created. */
     void syncAfterStart(Path dataDirectory) throws IOException {
-        syncSegment(OPEN_SEGMENT_GLOB);
         Path directory = logDirectory;
         for (; directory != null && directory.startsWith(dataDirectory); directory = directory.getParent()) {
             syncPath(directory);

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
 import io.tidemark.platform.ReserveFile;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.ratis.server.RaftServer;
@@ -204,6 +206,34 @@ class FullDiskRecoveryTest {
                         .as("the poller has ended")
                         .isFalse();
             }
+        }
+    }
+
+    @Test
+    void leaderThreadsThatFailOnTheClosedLogStopNoProcess(@TempDir Path directory) throws Exception {
+        List<Throwable> uncaughtFailures = new CopyOnWriteArrayList<>();
+        Thread.UncaughtExceptionHandler previousHandler = Thread.getDefaultUncaughtExceptionHandler();
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> uncaughtFailures.add(failure));
+        try (RaftGroupFixture group = new RaftGroupFixture(directory, 1)) {
+            group.appendValue("first");
+            RaftServer.Division division =
+                    FieldSupport.EXTRACTION.fieldValue("division", RaftServer.Division.class, group.getRatisMember(0));
+            Thread eventProcessor = Thread.getAllStackTraces().keySet().stream()
+                    .filter(thread -> division.getThreadGroup().equals(thread.getThreadGroup())
+                            && thread.getName().contains("LeaderStateImpl"))
+                    .findAny()
+                    .orElseThrow();
+            // The monitor keeps the supervisor from closing the member.
+            synchronized (group.nodes[0].member()) {
+                division.getStateMachine().event().notifyLogFailed(new IOException("No space left on device"), null);
+                division.getRaftLog().close();
+                assertThat(eventProcessor.join(Duration.ofMinutes(1))).isTrue();
+            }
+            group.appendValue("second");
+            assertThat(uncaughtFailures).isEmpty();
+            assertThat(group.failures).isEmpty();
+        } finally {
+            Thread.setDefaultUncaughtExceptionHandler(previousHandler);
         }
     }
 }

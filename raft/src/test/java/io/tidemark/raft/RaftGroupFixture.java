@@ -41,6 +41,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.ProtoUtils;
 import org.awaitility.core.ConditionFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Three members on loopback sockets that replicate a list of strings, and addresses for three more. */
 final class RaftGroupFixture implements AutoCloseable {
@@ -52,6 +53,7 @@ final class RaftGroupFixture implements AutoCloseable {
     final Node[] nodes = new Node[6];
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final Path root;
+    private final int initialMemberCount;
     /** Listens on the first port of the block, so that no other fixture takes the port of a stopped member. */
     private final ServerSocket portLock = lockPortBlock();
 
@@ -62,6 +64,12 @@ final class RaftGroupFixture implements AutoCloseable {
         final List<String> values = new CopyOnWriteArrayList<>();
         volatile long term;
         volatile long index;
+        volatile @Nullable CommittedEntry knownCommittedEntry;
+
+        @Override
+        public @Nullable CommittedEntry findKnownCommittedEntry() {
+            return knownCommittedEntry;
+        }
 
         @Override
         public synchronized ByteString applyEntry(long term, long index, ByteString command) {
@@ -86,11 +94,16 @@ final class RaftGroupFixture implements AutoCloseable {
     }
 
     RaftGroupFixture(Path root) throws IOException {
+        this(root, 3);
+    }
+
+    RaftGroupFixture(Path root, int initialMemberCount) throws IOException {
+        this.initialMemberCount = initialMemberCount;
         this.root = root;
         for (int index = 0; index < nodes.length; index++) {
             addresses.add("127.0.0.1:" + (portLock.getLocalPort() + 1 + index));
         }
-        for (int index = 0; index < 3; index++) {
+        for (int index = 0; index < initialMemberCount; index++) {
             startNode(index);
         }
     }
@@ -116,9 +129,9 @@ final class RaftGroupFixture implements AutoCloseable {
         return root.resolve("node-" + index);
     }
 
-    /** Every node starts with the first three addresses, whatever the members are by then. */
+    /** Every node starts with the initial addresses, whatever the members are by then. */
     void startNode(int index) throws IOException {
-        startNode(index, addresses.subList(0, 3));
+        startNode(index, addresses.subList(0, initialMemberCount));
     }
 
     void startNode(int index, List<String> commandLineAddresses) throws IOException {

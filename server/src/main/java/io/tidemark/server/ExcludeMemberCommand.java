@@ -4,6 +4,7 @@ import io.grpc.ManagedChannel;
 import io.tidemark.node.NodeAddresses;
 import io.tidemark.node.NodeContext;
 import io.tidemark.raft.proto.ExcludeMemberRequest;
+import io.tidemark.raft.proto.ExcludeMemberResponse;
 import io.tidemark.raft.proto.RaftServiceGrpc;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Option;
         name = "exclude-member",
         description = {
             "Lets a restarted controller or log node rejoin without a reply from a member that is gone for good.",
-            "Acknowledged writes can be lost if the restarted node's disk was also lost or rolled back."
+            "Acknowledged writes can be lost if the restarted node's disk is an old copy."
         })
 public final class ExcludeMemberCommand implements Callable<Integer> {
     @Option(
@@ -35,6 +36,12 @@ public final class ExcludeMemberCommand implements Callable<Integer> {
             description = "The lost node's RPC address.")
     private String lostAddress = "";
 
+    @Option(
+            names = "--accept-data-loss",
+            description = "Also excludes if the waiting node's log is empty or damaged, so that the lost node may have"
+                    + " the last copy of acknowledged writes.")
+    private boolean acceptsDataLoss;
+
     @Mixin
     private CredentialsOption credentialsOption = new CredentialsOption();
 
@@ -44,12 +51,19 @@ public final class ExcludeMemberCommand implements Callable<Integer> {
         lostAddress = NodeAddresses.normalizeAddress("--lost-member", lostAddress);
         ManagedChannel channel = NodeContext.openChannel(nodeAddress, credentialsOption.loadCredentials());
         try {
-            List<String> groupNames = RaftServiceGrpc.newBlockingStub(NodeChannels.bindToCluster(channel))
+            ExcludeMemberResponse response = RaftServiceGrpc.newBlockingStub(NodeChannels.bindToCluster(channel))
                     .withDeadlineAfter(Duration.ofSeconds(10))
                     .excludeMember(ExcludeMemberRequest.newBuilder()
                             .setAddress(lostAddress)
-                            .build())
-                    .getGroupNamesList();
+                            .setAcceptsDataLoss(acceptsDataLoss)
+                            .build());
+            if (response.getIncompleteGroupNamesCount() > 0 && !acceptsDataLoss) {
+                throw new IllegalArgumentException(
+                        nodeAddress + " started with an empty or damaged log of "
+                                + response.getIncompleteGroupNamesList() + ", so " + lostAddress
+                                + " may have the last copy of acknowledged writes. Start that node, or pass --accept-data-loss");
+            }
+            List<String> groupNames = response.getGroupNamesList();
             if (groupNames.isEmpty()) {
                 throw new IllegalArgumentException(nodeAddress + " is not waiting for " + lostAddress);
             }

@@ -250,6 +250,7 @@ public final class CutLog {
                 shardId,
                 shard.toBuilder()
                         .setSequencedIndex(report.getLastIndex())
+                        .setSequencedTerm(report.getLastTerm())
                         .setNextSequence(report.getNextSequence())
                         .build());
         return ShardRange.newBuilder()

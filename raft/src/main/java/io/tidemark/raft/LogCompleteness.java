@@ -1,0 +1,112 @@
+package io.tidemark.raft;
+
+import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.proto.GroupMembership;
+import io.tidemark.raft.proto.MemberStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.apache.ratis.io.CorruptedFileException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a log that lacks a committed entry from leading. Raft ensures that only while a majority keeps its disks. The evidence
+ * is the state machine's, from outside the group, and the member's own {@link CommittedEntryFile}. Thread-safe.
+ */
+final class LogCompleteness implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LogCompleteness.class);
+
+    private final Path directory;
+    private final KnownMembership membership;
+    private final ReplicatedStateMachine stateMachine;
+    private final CommittedEntryFile file;
+    private volatile CommittedEntry entryBeforeStart;
+    private volatile boolean mayHaveLostEntries;
+
+    LogCompleteness(Path directory, KnownMembership membership, ReplicatedStateMachine stateMachine)
+            throws IOException {
+        this.directory = directory;
+        this.membership = membership;
+        this.stateMachine = stateMachine;
+        entryBeforeStart = CommittedEntryFile.readEntry(directory);
+        file = new CommittedEntryFile(directory, entryBeforeStart);
+    }
+
+    /** Returns true if no other member is certain to have the log. That includes both members of a sole member's replacement. */
+    static boolean isSoleCopy(GroupMembership membership) {
+        return Memberships.computeMajority(membership) == 1;
+    }
+
+    /** Call this before any repair, which would truncate a damaged entry as a torn one. Changes no file. */
+    static void checkSoleCopy(Path directory, GroupMembership membership, ReplicatedStateMachine stateMachine)
+            throws IOException {
+        long committedIndex = CommittedEntryFile.readEntry(directory).index();
+        CommittedEntry known = stateMachine.findKnownCommittedEntry();
+        // During a replacement, either member may lag behind the other.
+        if (known != null && !Memberships.isReplacing(membership)) {
+            committedIndex = Math.max(committedIndex, known.index());
+        }
+        long lastIndex = StoredRaftLog.readLastIndex(directory);
+        if (lastIndex < committedIndex) {
+            throw new CorruptedFileException(directory.toFile(), describeGap(lastIndex, committedIndex));
+        }
+    }
+
+    /** @param status that of the repaired log, before it has received any entry */
+    void recordStart(MemberStatus status) {
+        boolean isDamaged = entryBeforeStart.isMissingFromLog(status.getLastEntryTerm(), status.getLastEntryIndex());
+        if (isDamaged) {
+            LOG.error(
+                    "{} is damaged: {}. The member needs those entries from another one",
+                    directory,
+                    describeGap(status.getLastEntryIndex(), entryBeforeStart.index()));
+        }
+        mayHaveLostEntries = isDamaged || status.getLastEntryIndex() < 0;
+    }
+
+    /** Call this before the state machine sees the entry, and so before anything is acknowledged. */
+    void recordAppliedEntry(long term, long index) throws IOException {
+        boolean isOnlyEvidence = stateMachine.findKnownCommittedEntry() == null && isSoleCopy(membership.getLatest());
+        file.recordEntry(new CommittedEntry(term, index), isOnlyEvidence);
+    }
+
+    /** Returns true if the member started with an empty or damaged log, and has not caught up since. */
+    boolean mayHaveLostEntries() {
+        return mayHaveLostEntries;
+    }
+
+    void recordCatchUp() {
+        mayHaveLostEntries = false;
+    }
+
+    /** Gives up the member's own evidence, but never the state machine's: others have already acted on those entries. */
+    void acceptLoss() {
+        entryBeforeStart = CommittedEntry.NONE;
+    }
+
+    /** Returns why a log that ends with the given entry must not lead, or null if it may. */
+    @Nullable
+    String findGap(long lastEntryTerm, long lastEntryIndex) {
+        return Stream.concat(Stream.ofNullable(stateMachine.findKnownCommittedEntry()), Stream.of(entryBeforeStart))
+                .filter(entry -> entry.isMissingFromLog(lastEntryTerm, lastEntryIndex))
+                .map(entry -> describeGap(lastEntryIndex, entry.index()) + " in term " + entry.term())
+                .findFirst()
+                .orElse(null);
+    }
+
+    static String describeLoss(Path directory) {
+        return directory + " is corrupt, and its Raft group has no other member to copy from;"
+                + " run `tidemark recover` from a backup or the object store into a new data directory";
+    }
+
+    private static String describeGap(long lastIndex, long committedIndex) {
+        return "the log ends at index " + lastIndex + ", but index " + committedIndex + " was committed";
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+}

@@ -1,0 +1,66 @@
+package io.tidemark.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** An ext4 file system on a sparse image, whose host can run out of space, so that an fsync of new blocks fails. */
+final class ThinFileSystem implements AutoCloseable {
+    private final Path root;
+
+    ThinFileSystem(Path root) throws IOException {
+        this.root = root;
+        // The metadata and the journal keep their blocks on the host.
+        String failure = runScript("""
+                mkdir host mount
+                mount -t tmpfs -o size=65m tmpfs host
+                trap 'umount mount; umount host' EXIT
+                truncate -s 64m host/image
+                mkfs.ext4 -q -m 0 -b 4096 host/image
+                fallocate -l 64m host/image
+                mount -o loop host/image mount
+                fstrim mount
+                trap - EXIT""");
+        assumeTrue(failure.isEmpty(), "A loop device needs root: " + failure);
+    }
+
+    Path getMountPoint() {
+        return root.resolve("mount");
+    }
+
+    void fillHost() throws IOException {
+        assertThat(runScript("sync -f mount; mount -o remount,size=$(($(df -B1 --output=used host | tail -1))) host"))
+                .isEmpty();
+    }
+
+    void freeHost() throws IOException {
+        assertThat(runScript("mount -o remount,size=65m host")).isEmpty();
+    }
+
+    /** Writes the dirty pages and drops the clean ones, as an orderly reboot does. */
+    void evictPageCache() throws IOException {
+        assertThat(
+                        runScript(
+                                "sync -f mount || true; find mount -type f -exec dd if={} iflag=nocache count=0 status=none ';'"))
+                .isEmpty();
+    }
+
+    /** Returns the output of a failed script, or an empty string. */
+    private String runScript(String script) throws IOException {
+        Process process = new ProcessBuilder("sh", "-ec", script)
+                .directory(root.toFile())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        int status = process.onExit().join().exitValue();
+        return status == 0 ? "" : "exit status " + status + ": " + output;
+    }
+
+    @Override
+    public void close() throws IOException {
+        assertThat(runScript("umount -l mount; umount -l host")).isEmpty();
+    }
+}

@@ -5,6 +5,7 @@ import io.tidemark.api.CollectionNames;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.CollectionIdentity;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.DropCollection;
@@ -92,7 +93,8 @@ public final class BulkLoads {
         }
     }
 
-    public LoadStatus updateLoad(UpdateLoad command, long ts, ViewUpdate.Builder changes) {
+    /** @param tracksIdentity false for an entry of release 0.6.0 */
+    public LoadStatus updateLoad(UpdateLoad command, boolean tracksIdentity, long ts, ViewUpdate.Builder changes) {
         long collectionId = command.getCollectionId();
         Collection collection = getCollection(collectionId);
         BulkLoad.Builder load = loadsByCollection.get(collectionId);
@@ -109,6 +111,9 @@ public final class BulkLoads {
             throw createEndedFailure();
         }
         checkInput(load, command);
+        if (tracksIdentity && command.getDropsPredecessor()) {
+            checkPredecessor(collection);
+        }
         var _ = catalog.renewCollection(
                 RenewCollection.newBuilder()
                         .setName(collection.getName())
@@ -145,6 +150,17 @@ public final class BulkLoads {
                 ErrorCode.COLLECTION_NOT_FOUND,
                 "The load has ended: a worker failed, all were silent for a minute, the collection was dropped,"
                         + " or an indexer with another --object-store or S3 endpoint moved the store; start it again");
+    }
+
+    /** A load replaces only the collection that had its name when it began, and whose settings it may have taken. */
+    private void checkPredecessor(Collection loading) {
+        Collection predecessor = catalog.findCollection(CollectionNames.getBaseName(loading.getName()));
+        if (predecessor != null && CollectionIdentity.getIdentityTs(predecessor) > loading.getCreatedTs()) {
+            throw new TidemarkException(
+                    ErrorCode.COLLECTION_EXISTS,
+                    "Collection '" + predecessor.getName()
+                            + "' was created or replaced during the load; to discard it too, start the load again");
+        }
     }
 
     /** Only one worker's shuffle of an input counts, so another with different rows would be omitted silently. */
@@ -197,7 +213,8 @@ public final class BulkLoads {
                 .setDropsPredecessor(command.getDropsPredecessor())
                 .setCommitDeadlineTs(ts)
                 .build();
-        removeLoad(catalog.publishCollection(publication, ts, changes).getId());
+        removeLoad(catalog.publishCollection(publication, /* original= */ null, ts, changes)
+                .getId());
     }
 
     private static void assignTasks(BulkLoad.Builder load, UpdateLoad command, long ts) {

@@ -1,8 +1,10 @@
 package io.tidemark.controller.catalog;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.AnalyzerRevisions;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.CollectionIdentity;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.Collection;
@@ -155,11 +157,13 @@ public final class Catalog {
             checkDeadline("drop", command.getCommitDeadlineTs(), ts);
         }
         Collection collection = getCollection(command.getCollectionId(), command.getName());
-        removeCollection(collection, ts, changes);
+        removeCollection(collection, /* isReplaced= */ false, ts, changes);
         return collection;
     }
 
-    public Collection publishCollection(PublishCollection command, long ts, ViewUpdate.Builder changes) {
+    /** Returns the collection that {@code command} publishes. */
+    @CanIgnoreReturnValue
+    Collection checkSource(PublishCollection command, long ts) {
         checkDeadline("replacement", command.getCommitDeadlineTs(), ts);
         Collection source = getCollection(command.getCollectionId(), command.getSourceName());
         if (source.getName().equals(command.getName())) {
@@ -172,6 +176,13 @@ public final class Catalog {
                     ErrorCode.INVALID_REQUEST,
                     "The bulk load of '" + source.getName() + "' has not finished; it publishes the collection itself");
         }
+        return source;
+    }
+
+    /** @param original the collection whose identity a reindex passes on, or null for a new identity */
+    Collection publishCollection(
+            PublishCollection command, @Nullable Collection original, long ts, ViewUpdate.Builder changes) {
+        Collection source = checkSource(command, ts);
         Collection predecessor = collectionsByName.get(command.getName());
         if (predecessor != null) {
             if (!command.getDropsPredecessor()) {
@@ -180,11 +191,19 @@ public final class Catalog {
                         "Collection '" + command.getName()
                                 + "' exists; choose another name, or replace it without 'if_absent'");
             }
-            removeCollection(predecessor, ts, changes);
+            removeCollection(predecessor, /* isReplaced= */ true, ts, changes);
         }
         releaseName(source, ts);
-        return recordPublication(
-                source.toBuilder().setName(command.getName()).setSourceName(source.getName()), ts, changes);
+        Collection.Builder published = source.toBuilder()
+                .setName(command.getName())
+                .setSourceName(source.getName())
+                .clearOriginalIdentityTs();
+        if (original != null) {
+            published
+                    .setOriginalCreatedTs(CollectionIdentity.getFirstCreatedTs(original))
+                    .setOriginalIdentityTs(CollectionIdentity.getIdentityTs(original));
+        }
+        return recordPublication(published, ts, changes);
     }
 
     /** Publishes {@code loading} under its own name, which ends the snapshots and feed positions that lack its rows. */
@@ -234,7 +253,8 @@ public final class Catalog {
     /** Drops the hidden collections whose lease has ended. */
     public void expireLeases(long ts, ViewUpdate.Builder changes) {
         for (long collectionId : leases.listExpiredIds(ts)) {
-            removeCollection(Objects.requireNonNull(collectionsById.get(collectionId)), ts, changes);
+            removeCollection(
+                    Objects.requireNonNull(collectionsById.get(collectionId)), /* isReplaced= */ false, ts, changes);
         }
     }
 
@@ -257,12 +277,13 @@ public final class Catalog {
         return collection;
     }
 
-    private void removeCollection(Collection collection, long ts, ViewUpdate.Builder changes) {
+    private void removeCollection(Collection collection, boolean isReplaced, long ts, ViewUpdate.Builder changes) {
         collectionsById.remove(collection.getId());
         releaseName(collection, ts);
         CollectionDrop drop = CollectionDrop.newBuilder()
                 .setCollectionId(collection.getId())
                 .setTs(ts)
+                .setIsReplaced(isReplaced)
                 .build();
         drops.add(drop);
         changes.addDrops(drop);

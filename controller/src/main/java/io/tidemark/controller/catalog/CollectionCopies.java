@@ -11,15 +11,21 @@ import io.tidemark.controller.proto.ViewUpdate;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commands of a reindex. A <i>copy</i> is its hidden collection. The copy's <i>original</i> is the collection that has had
  * its base name since before its creation. See {@code journal/reindex.md}.
  */
 public record CollectionCopies(Catalog catalog) {
-    public Collection fenceCopy(String copyName, long ts, ViewUpdate.Builder changes) {
+    /** A fence voids only records with a lower {@code published_ts}, so two steps must not share one. */
+    public Collection fenceCopy(String copyName, boolean tracksIdentity, long ts, ViewUpdate.Builder changes) {
         Collection copy = getCopy(copyName);
         var _ = getOriginal(copy);
+        if (tracksIdentity && copy.getPublishedTs() == ts) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE, "Another step has fenced '" + copyName + "' at " + ts + " too; retry");
+        }
         return catalog.recordPublication(copy.toBuilder(), ts, changes);
     }
 
@@ -30,22 +36,29 @@ public record CollectionCopies(Catalog catalog) {
                 changes);
     }
 
-    /** @param mayHaveUncopiedRecord tests a collection id for a record above the command's {@code copied_through_ts} */
-    public void checkPublication(PublishCollection command, LongPredicate mayHaveUncopiedRecord) {
+    /**
+     * Returns the original, or null if the command publishes no copy.
+     *
+     * @param mayHaveUncopiedRecord tests a collection id for a record above the command's {@code copied_through_ts}
+     */
+    @Nullable
+    Collection checkPublication(PublishCollection command, LongPredicate mayHaveUncopiedRecord) {
         Collection source = catalog.findCollection(command.getCollectionId());
         if (source == null || !isCopy(source)) {
-            return;
+            return null;
         }
         if (command.getCopiedThroughTs() == 0) {
             throw new TidemarkException(
                     ErrorCode.INVALID_REQUEST, "Only its reindex can publish '" + source.getName() + "'");
         }
-        if (mayHaveUncopiedRecord.test(getOriginal(source).getId())) {
+        Collection original = getOriginal(source);
+        if (mayHaveUncopiedRecord.test(original.getId())) {
             throw new TidemarkException(
                     ErrorCode.COLLECTION_EXISTS,
                     "Collection '" + command.getName() + "' has writes after copied_through_ts "
                             + command.getCopiedThroughTs());
         }
+        return original;
     }
 
     public List<Long> listCopyIds(String originalName) {

@@ -14,11 +14,18 @@ public final class StoredFormat {
     /** Written by releases 0.3.0 and 0.4.0. */
     private static final int LEGACY_VERSION = 1;
 
+    private static final int FIRST_IDENTITY_VERSION = 3;
+
     private StoredFormat() {}
 
     /** A legacy entry is replayed under the rules of its release, because nodes have acted on its effects. */
     public static boolean isLegacy(Entry entry) {
         return entry.getFormatVersion() == LEGACY_VERSION;
+    }
+
+    /** Returns false for an entry of release 0.6.0 or earlier, whose fences, loads and reindexes follow that release's rules. */
+    public static boolean tracksIdentity(Entry entry) {
+        return entry.getFormatVersion() >= FIRST_IDENTITY_VERSION;
     }
 
     public static Entry parseEntry(ByteString bytes) {

@@ -21,6 +21,7 @@ import io.tidemark.controller.catalog.CollectionCopies;
 import io.tidemark.controller.catalog.DamageRecords;
 import io.tidemark.controller.catalog.Manifests;
 import io.tidemark.controller.catalog.ObjectLedger;
+import io.tidemark.controller.catalog.Publications;
 import io.tidemark.controller.placement.PlacementDifferences;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.Genesis;
@@ -349,6 +350,7 @@ public final class ControllerState {
 
     private CommandResult executeCommand(Command command, Entry entry, Cut cut, ViewUpdate.Builder changes) {
         long ts = cut.getTs();
+        boolean tracksIdentity = StoredFormat.tracksIdentity(entry);
         ledger.checkObjectStoreId(command.getObjectStoreId());
         CommandResult.Builder result = CommandResult.newBuilder().setTs(ts);
         switch (command.getKindCase()) {
@@ -359,18 +361,23 @@ public final class ControllerState {
             }
             case DROP_COLLECTION ->
                 result.setCollection(catalog.dropCollection(command.getDropCollection(), ts, changes));
-            case FENCE_COPY -> result.setCollection(copies.fenceCopy(command.getFenceCopy(), ts, changes));
+            case FENCE_COPY ->
+                result.setCollection(copies.fenceCopy(command.getFenceCopy(), tracksIdentity, ts, changes));
             case HOLD_WRITES -> copies.holdWrites(command.getHoldWrites(), ts, changes);
             case PUBLISH_COLLECTION -> {
-                long copiedThroughTs = command.getPublishCollection().getCopiedThroughTs();
-                copies.checkPublication(
-                        command.getPublishCollection(),
-                        id -> writeRanges.mayHaveRecordAfter(id, copiedThroughTs, cut, entry.getShardReportsList()));
-                result.setCollection(catalog.publishCollection(command.getPublishCollection(), ts, changes));
+                result.setCollection(new Publications(catalog, copies)
+                        .publishCollection(
+                                command.getPublishCollection(),
+                                (id, afterTs) ->
+                                        writeRanges.mayHaveRecordAfter(id, afterTs, cut, entry.getShardReportsList()),
+                                tracksIdentity,
+                                ts,
+                                changes));
                 loads.removeLoad(result.getCollection().getId());
                 erasures.restartPurges(result.getCollection(), ts, cutLog.listShards());
             }
-            case UPDATE_LOAD -> result.setLoadStatus(loads.updateLoad(command.getUpdateLoad(), ts, changes));
+            case UPDATE_LOAD ->
+                result.setLoadStatus(loads.updateLoad(command.getUpdateLoad(), tracksIdentity, ts, changes));
             case RENEW_COLLECTION -> result.setCollection(catalog.renewCollection(command.getRenewCollection(), ts));
             case START_PURGE -> {
                 String name = command.getStartPurge();

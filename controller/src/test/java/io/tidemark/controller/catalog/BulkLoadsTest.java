@@ -1,6 +1,7 @@
 package io.tidemark.controller.catalog;
 
 import static io.tidemark.controller.ControllerFixtures.beginAttempt;
+import static io.tidemark.controller.ControllerFixtures.createCollection;
 import static io.tidemark.controller.ControllerFixtures.createSegment;
 import static io.tidemark.controller.ControllerFixtures.editManifest;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -67,6 +68,26 @@ class BulkLoadsTest {
                 .isEqualTo("tickets");
         assertThat(submitUpdate(createUpdate(3, 1).setAbortsLoad(true)).getPhase())
                 .isEqualTo(LoadPhase.LOAD_PUBLISHED);
+    }
+
+    @Test
+    void loadReplacesNoCollectionThatTookItsNameLater() {
+        attachSegments(1);
+        long laterId = submitCommand(createCollection("tickets", 1).toBuilder())
+                .getCommandResult()
+                .getCollection()
+                .getId();
+        UpdateLoad.Builder publication = createUpdate(1, 0).setDropsPredecessor(true);
+        publication.addReportsBuilder().setPhase(LoadPhase.LOAD_PUBLISHING).setIsFinished(true);
+
+        Reply reply = submitCommand(Command.newBuilder().setUpdateLoad(publication));
+
+        assertThat(reply.getFailure().getMessage()).contains("created or replaced during the load");
+        collection = startLoad(2, 1);
+        attachSegments(2);
+        assertThat(submitUpdate(publication.setCollectionId(collection.getId())).getPhase())
+                .isEqualTo(LoadPhase.LOAD_PUBLISHED);
+        assertThat(state.buildFullView(0).getDrops(0).getCollectionId()).isEqualTo(laterId);
     }
 
     @Test

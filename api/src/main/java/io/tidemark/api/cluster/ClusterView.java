@@ -35,7 +35,7 @@ public interface ClusterView {
                 .orNull();
     }
 
-    /** Returns the live collections, hidden ones too, whose names follow {@code afterName}, by name and without a copy. */
+    /** Returns the live collections, hidden ones too, whose names follow {@code afterName}, by name. All are of one cut. */
     Iterable<Collection> listCollections(String afterName);
 
     /** Returns true only if the collection was created and then dropped. */

@@ -1,5 +1,6 @@
 package io.tidemark.controller.client;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Epochs;
@@ -21,26 +22,29 @@ import io.tidemark.controller.proto.CollectionPublication;
 import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.ViewUpdate;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The view of one process. One thread writes and readers take no lock, so the order of the writes matters: horizons
+ * The view of one process. One thread writes and readers take no lock, except to copy the catalog, so the order of the writes matters: horizons
  * precede the manifests and expired drops that rely on them, and the cut comes last.
  */
 final class LocalView implements ClusterView {
     private final Genesis genesis;
-    private final NavigableMap<String, Collection> sortedCollections = new ConcurrentSkipListMap<>();
+    /** Guarded by this. */
+    private final NavigableMap<String, Collection> sortedCollections = new TreeMap<>();
+    /** A copy of {@link #sortedCollections} between two updates; null from a change until the next listing. */
+    private volatile @Nullable ImmutableSortedMap<String, Collection> catalogSnapshot;
+
     private final Map<String, Collection> collectionsByName = new ConcurrentHashMap<>();
     private final Map<Long, Collection> collectionsById = new ConcurrentHashMap<>();
     private final Map<Long, Long> droppedTsById = new ConcurrentHashMap<>();
@@ -173,7 +177,10 @@ final class LocalView implements ClusterView {
         }
     }
 
-    private void updateCatalog(ViewUpdate update) {
+    private synchronized void updateCatalog(ViewUpdate update) {
+        if (update.getCollectionsCount() > 0 || update.getDropsCount() > 0 || update.getIsCatalogComplete()) {
+            catalogSnapshot = null;
+        }
         update.getDropsList().forEach(drop -> droppedTsById.put(drop.getCollectionId(), drop.getTs()));
         for (CollectionPublication publication : update.getPublicationsList()) {
             long collectionId = publication.getCollectionId();
@@ -282,8 +289,16 @@ final class LocalView implements ClusterView {
 
     @Override
     public Iterable<Collection> listCollections(String afterName) {
-        return Collections.unmodifiableCollection(
-                sortedCollections.tailMap(afterName, false).values());
+        return Objects.requireNonNullElseGet(catalogSnapshot, this::copyCatalog)
+                .tailMap(afterName, false)
+                .values();
+    }
+
+    private synchronized ImmutableSortedMap<String, Collection> copyCatalog() {
+        ImmutableSortedMap<String, Collection> copy = Objects.requireNonNullElseGet(
+                catalogSnapshot, () -> ImmutableSortedMap.copyOfSorted(sortedCollections));
+        catalogSnapshot = copy;
+        return copy;
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.sequencer.StoredFormat;
 import io.tidemark.controller.state.ControllerState;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -84,6 +85,23 @@ class PublicationTest {
         assertThat(getFailureCode(late.build())).isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(getFailureCode(createPublication(source, "b").build())).isEqualTo(ErrorCode.INVALID_REQUEST);
         assertThat(view.listCollections("")).containsExactly(predecessor, source);
+    }
+
+    @Test
+    void anIterationHasEachRenamedCollectionOnce() {
+        List<Collection> collections = Stream.of("b", "c", "d", "e", "f")
+                .map(name -> executeCommand(createCollection(name, 1)))
+                .toList();
+        Iterator<Collection> iterator = view.listCollections("").iterator();
+        assertThat(iterator.next()).isEqualTo(collections.getFirst());
+
+        applyCommands(
+                1,
+                createPublication(collections.getLast(), "a").build(),
+                createPublication(collections.getFirst(), "z").build());
+
+        assertThat(iterator).toIterable().containsExactlyElementsOf(collections.subList(1, collections.size()));
+        assertThat(view.listCollections("")).extracting(Collection::getName).containsExactly("a", "c", "d", "e", "z");
     }
 
     @Test

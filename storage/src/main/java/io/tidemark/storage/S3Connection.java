@@ -1,14 +1,17 @@
 package io.tidemark.storage;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import javax.xml.stream.XMLStreamException;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -26,6 +29,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 import software.amazon.awssdk.services.sts.StsClient;
 import software.amazon.awssdk.services.sts.auth.StsAssumeRoleCredentialsProvider;
 import software.amazon.awssdk.services.sts.auth.StsWebIdentityTokenFileCredentialsProvider;
@@ -43,6 +47,7 @@ final class S3Connection implements AutoCloseable {
     private static final String CONTAINER_ENDPOINT = "AWS_CONTAINER_CREDENTIALS_FULL_URI";
     private static final String INSTANCE_ENDPOINT = "AWS_EC2_METADATA_SERVICE_ENDPOINT";
     private static final String S3_ENDPOINT = "AWS_ENDPOINT_URL";
+    private static final String S3_SERVICE_ENDPOINT = "AWS_ENDPOINT_URL_S3";
     private static final String STS_ENDPOINT = "AWS_ENDPOINT_URL_STS";
     private static final String BACKUP_PREFIX = "BACKUP_";
 
@@ -70,19 +75,53 @@ final class S3Connection implements AutoCloseable {
         return client;
     }
 
-    /** Returns empty for AWS. Without {@code AWS_ENDPOINT_URL}, the SDK reads other variables, system properties and profiles. */
+    /** Returns empty for AWS. Without an endpoint variable, the SDK reads system properties and profiles. */
     Optional<URI> findEndpoint() {
         return client.serviceClientConfiguration().endpointOverride();
     }
 
-    /** Returns the variables {@code BACKUP_AWS_*} as {@code AWS_*}, or {@code environment} if it has none. */
+    /**
+     * Returns the variables {@code BACKUP_AWS_*} as {@code AWS_*}, or {@code environment} if it has none. The former always
+     * name an endpoint, because the SDK would otherwise use the store's from the process's variables.
+     */
     static Map<String, String> selectBackupVariables(Map<String, String> environment) {
         Map<String, String> selected = environment.entrySet().stream()
                 .filter(variable -> variable.getKey().startsWith(BACKUP_PREFIX + "AWS_")
                         && !variable.getValue().isBlank())
                 .collect(Collectors.toMap(
-                        variable -> variable.getKey().substring(BACKUP_PREFIX.length()), Map.Entry::getValue));
-        return selected.isEmpty() ? environment : selected;
+                        variable -> variable.getKey().substring(BACKUP_PREFIX.length()),
+                        Map.Entry::getValue,
+                        (first, _) -> first,
+                        HashMap::new));
+        if (selected.isEmpty()) {
+            return environment;
+        }
+        selected.forEach((name, value) -> {
+            if (name.startsWith("AWS_CONTAINER_") && !value.equals(environment.get(name))) {
+                throw new IllegalArgumentException(
+                        "BACKUP_AWS_CONTAINER_* must equal AWS_CONTAINER_*, because a process"
+                                + " has one container role, but " + name
+                                + " differs; set BACKUP_AWS_ROLE_ARN for another role");
+            }
+        });
+        if (!selected.containsKey(S3_ENDPOINT) && !selected.containsKey(S3_SERVICE_ENDPOINT)) {
+            selected.put(S3_SERVICE_ENDPOINT, resolveAwsEndpoint(selected).toString());
+        }
+        return selected;
+    }
+
+    private static URI resolveAwsEndpoint(Map<String, String> variables) {
+        return S3EndpointProvider.defaultProvider()
+                .resolveEndpoint(parameters -> parameters
+                        .region(getRegion(variables))
+                        .useFips(Boolean.parseBoolean(variables.get("AWS_USE_FIPS_ENDPOINT")))
+                        .useDualStack(Boolean.parseBoolean(variables.get("AWS_USE_DUALSTACK_ENDPOINT"))))
+                .join()
+                .url();
+    }
+
+    private static Region getRegion(Map<String, String> variables) {
+        return Region.of(variables.getOrDefault("AWS_REGION", "us-east-1"));
     }
 
     /** Returns true if both use the same server and credentials, so that one request can read and write both stores. */
@@ -97,8 +136,14 @@ final class S3Connection implements AutoCloseable {
                 // Some S3 servers refuse the SDK's default trailing checksums.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
+        if (environment.containsKey(S3_ENDPOINT) || environment.containsKey(S3_SERVICE_ENDPOINT)) {
+            // The SDK would read these from the process's variables, and refuse them beside an endpoint.
+            builder.fipsEnabled(false).dualstackEnabled(false);
+        }
         if (environment.containsKey(S3_ENDPOINT)) {
             builder.endpointOverride(parseUrl(S3_ENDPOINT)).forcePathStyle(true);
+        } else if (environment.containsKey(S3_SERVICE_ENDPOINT)) {
+            builder.endpointOverride(parseUrl(S3_SERVICE_ENDPOINT));
         }
         return builder.build();
     }
@@ -108,8 +153,15 @@ final class S3Connection implements AutoCloseable {
         return builder.credentialsProvider(credentials)
                 .httpClient(httpClient)
                 // Without these two, the SDK may ask the instance metadata service.
-                .region(Region.of(environment.getOrDefault("AWS_REGION", "us-east-1")))
-                .defaultsMode(DefaultsMode.STANDARD);
+                .region(getRegion(environment))
+                .defaultsMode(DefaultsMode.STANDARD)
+                .overrideConfiguration(configuration -> configuration.retryStrategy(
+                        strategy -> strategy.retryOnException(S3Connection::isBrokenResponse)));
+    }
+
+    /** The SDK does not retry a response that stalls or ends while it parses the body. */
+    private static boolean isBrokenResponse(Throwable failure) {
+        return Throwables.getCausalChain(failure).stream().anyMatch(XMLStreamException.class::isInstance);
     }
 
     private AwsCredentialsProvider createCredentials() {

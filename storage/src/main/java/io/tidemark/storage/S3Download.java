@@ -11,10 +11,11 @@ import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 
 /**
  * Reads a byte range of one version of an S3 object. The SDK does not retry a response's body, so this stream requests the
- * rest after a failure, provided that the failed response delivered at least one byte. Not thread-safe.
+ * rest after a failure, until {@link #MAX_EMPTY_RESPONSE_COUNT} consecutive responses have delivered no byte. Not thread-safe.
  */
 final class S3Download extends InputStream {
     private static final long UNKNOWN_SIZE = Long.MAX_VALUE;
+    private static final int MAX_EMPTY_RESPONSE_COUNT = 3;
 
     /** Sends a GET with the headers {@code Range} and {@code If-Match}, unless they are null. */
     interface Requester {
@@ -29,6 +30,8 @@ final class S3Download extends InputStream {
     private @Nullable ResponseInputStream<GetObjectResponse> response;
     private long responseStartOffset;
     private long responseEndOffset;
+    private boolean hasDeliveredBytes;
+    private int emptyResponseCount;
 
     private S3Download(Requester requester, @Nullable String eTag, long offset, long endOffset) {
         this.requester = requester;
@@ -46,7 +49,7 @@ final class S3Download extends InputStream {
         return download;
     }
 
-    /** The stream knows no ETag, so it does not continue after a failure. */
+    /** The stream knows no ETag, so it does not continue after a failure that follows its first byte. */
     static S3Download openRange(Requester requester, long offset, long endOffset) {
         return new S3Download(requester, null, offset, endOffset);
     }
@@ -87,10 +90,13 @@ final class S3Download extends InputStream {
                     throw new EOFException("the response ended early");
                 }
                 offset += Math.max(byteCount, 0);
+                hasDeliveredBytes |= byteCount > 0;
                 return byteCount;
             } catch (IOException | SdkException failure) {
                 close();
-                if (offset == responseStartOffset || !canRequestRanges()) {
+                emptyResponseCount = offset == responseStartOffset ? emptyResponseCount + 1 : 0;
+                boolean canContinue = hasDeliveredBytes ? canRequestRanges() : endOffset != UNKNOWN_SIZE;
+                if (!canContinue || emptyResponseCount == MAX_EMPTY_RESPONSE_COUNT) {
                     throw new IOException(
                             "The download stopped at byte " + offset + ": " + failure.getMessage(), failure);
                 }

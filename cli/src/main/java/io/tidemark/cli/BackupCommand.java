@@ -2,7 +2,9 @@ package io.tidemark.cli;
 
 import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.cli.backup.BackupCopier;
+import io.tidemark.cli.backup.BackupExpiry;
 import io.tidemark.cli.backup.BackupLocation;
+import io.tidemark.cli.backup.BackupProblems;
 import io.tidemark.cli.backup.CheckpointWaiter;
 import io.tidemark.cli.backup.WorkDirectory;
 import io.tidemark.client.BrokerOptions;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -67,7 +70,7 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(
             names = "--verify",
             paramLabel = "all|new",
-            description = "The objects whose checksums are verified: all of this snapshot (default), or those that no"
+            description = "The objects whose checksums are verified: those of all backups (default), or those that no"
                     + " earlier backup has.")
     private BackupCopier.Verification verification = BackupCopier.Verification.ALL;
 
@@ -140,13 +143,14 @@ public final class BackupCommand implements Callable<Integer> {
                     TidemarkClient client =
                             brokers.createClient(ClientOptions.DEFAULT.withMaxAttemptCount(ATTEMPT_COUNT))) {
                 Path scratchDirectory = directory.createSubdirectory();
-                addBackup(client, source, new BackupLocation(target, clusterId, scratchDirectory), scratchDirectory);
+                return addBackup(
+                        client, source, new BackupLocation(target, clusterId, scratchDirectory), scratchDirectory);
             }
         }
-        return 0;
     }
 
-    private void addBackup(TidemarkClient client, ObjectStore source, BackupLocation target, Path scratchDirectory)
+    /** Returns the exit status. */
+    private int addBackup(TidemarkClient client, ObjectStore source, BackupLocation target, Path scratchDirectory)
             throws IOException, InterruptedException {
         BackupCopier.Options options = new BackupCopier.Options(verification, concurrency, scratchDirectory);
         BackupCopier.Result result = new BackupCopier(source, target, options, this::printMessage)
@@ -156,7 +160,8 @@ public final class BackupCommand implements Callable<Integer> {
                 .getOut()
                 .printf(
                         Locale.ROOT,
-                        "Backed up every write through commit_ts %d (%s) as %s: copied %,d objects, %,d of %,d bytes%n",
+                        "Backed up %s through commit_ts %d (%s) as %s: copied %,d objects, %,d of %,d bytes%n",
+                        result.isComplete() ? "every write" : "only the intact collections",
                         snapshotTs,
                         Instant.EPOCH.plus(snapshotTs, ChronoUnit.MICROS),
                         result.checkpoint().key(),
@@ -165,11 +170,16 @@ public final class BackupCommand implements Callable<Integer> {
                         result.getTotalBytes());
         if (retention != null) {
             int deletedCount =
-                    target.deleteExpiredBackups(result.checkpoint(), retention, Set.copyOf(source.listKeys("")));
+                    new BackupExpiry(target, result).deleteExpiredBackups(retention, Set.copyOf(source.listKeys("")));
             spec.commandLine().getOut().println("Deleted " + deletedCount + " expired backups");
         }
-        // Last, so that the alert also shows that deleted documents outlast --keep.
-        client.reportBackup(snapshotTs);
+        List<String> problems = BackupProblems.listProblems(target, result);
+        problems.forEach(problem -> printMessage("error: " + problem));
+        if (result.isComplete()) {
+            // Last, so that the alert also shows that deleted documents outlast --keep.
+            client.reportBackup(snapshotTs);
+        }
+        return problems.isEmpty() ? 0 : 1;
     }
 
     private void printMessage(String message) {

@@ -15,6 +15,7 @@ import io.tidemark.client.Analyzer;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
+import io.tidemark.client.HiddenCollection;
 import io.tidemark.client.Json;
 import io.tidemark.client.Patch;
 import io.tidemark.client.SearchMode;
@@ -182,6 +183,39 @@ class BackupTest {
         client.write("fields", WriteRequest.ofPatches(List.of(new Patch("a", Map.of("status", "open")))));
         settingsByName.replaceAll((name, _) -> client.getCollection(name).toSettings());
         return settingsByName;
+    }
+
+    @Test
+    void aBackupHasACollectionThatIsReplacedDuringEveryFlush() {
+        Runnable replacement = () -> {
+            try (HiddenCollection hidden = client.createHiddenCollection("tickets", CollectionSettings.DEFAULT, null)) {
+                client.write(
+                        hidden.getName(),
+                        WriteRequest.ofUpserts(IntStream.range(0, 20)
+                                .mapToObj(index -> new Document("t" + index, hidden.getName()))
+                                .toList()));
+                var _ = hidden.publishOrReplace();
+            }
+        };
+        replacement.run();
+        AtomicBoolean isStopping = new AtomicBoolean();
+        CompletableFuture<Void> load =
+                CompletableFuture.allOf(repeatUntil(isStopping, replacement), repeatUntil(isStopping, replacement));
+        try {
+            var _ = runBackup("--timeout=60s");
+        } finally {
+            isStopping.set(true);
+        }
+        load.join();
+
+        runRecover("--collection=tickets", "--as=restored").requireSuccess();
+
+        Map<String, RandomWriter.Entry> restored = scanContent(client, "restored");
+        assertThat(restored).hasSize(20);
+        assertThat(restored.values().stream()
+                        .map(entry -> entry.document().text())
+                        .distinct())
+                .hasSize(1);
     }
 
     @Test

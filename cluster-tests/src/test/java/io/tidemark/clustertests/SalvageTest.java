@@ -206,7 +206,7 @@ class SalvageTest {
         try (ObjectStore source = ObjectStore.open(store.toString());
                 ObjectStore copy = ObjectStore.open(directory.resolve(COPY_NAME).toString())) {
             for (String key : source.listKeys("")) {
-                copy.copyObject(source, key, directory);
+                copy.copyObject(source, key, directory, (_, _) -> {});
             }
         }
         cacheNodes.forEach(cluster::restartNode);

@@ -22,6 +22,10 @@ public final class BackupMarker {
                 .toList();
     }
 
+    public static void deleteMarker(ObjectStore store, ClusterId clusterId) throws IOException {
+        store.deleteObjects(List.of(PREFIX + clusterId));
+    }
+
     public static void writeMarker(ObjectStore store, ClusterId clusterId, Path temporaryDirectory) throws IOException {
         Path emptyFile = Files.createTempFile(temporaryDirectory, "marker", null);
         try {

@@ -14,6 +14,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,19 +77,33 @@ final class LocalObjectStore implements ObjectStore {
     }
 
     @Override
-    public void copyObject(ObjectStore source, String key, Path temporaryDirectory) throws IOException {
-        Path object = resolveKey(key);
+    public void copyObject(ObjectStore source, String key, Path temporaryDirectory, ContentVerifier verifier)
+            throws IOException {
+        var _ = resolveKey(key);
         Path upload = createUploadPath(key);
         try {
             try (InputStream content = source.openObject(key)) {
                 Files.copy(content, upload);
             }
-            syncPath(upload);
-            Files.move(upload, object, ATOMIC_MOVE);
+            commitUpload(upload, key, verifier);
         } finally {
             Files.deleteIfExists(upload);
         }
         syncPath(directory);
+    }
+
+    private void commitUpload(Path upload, String key, ContentVerifier verifier) throws IOException {
+        syncPath(upload);
+        try (InputStream content = Files.newInputStream(upload)) {
+            verifier.verifyContent(key, content);
+        }
+        Files.move(upload, resolveKey(key), ATOMIC_MOVE);
+    }
+
+    @Override
+    public String readDirectoryId() throws IOException {
+        return String.valueOf(
+                Files.readAttributes(directory, BasicFileAttributes.class).fileKey());
     }
 
     private Path createUploadPath(String key) {
@@ -111,11 +126,7 @@ final class LocalObjectStore implements ObjectStore {
         Path upload = createUploadPath(key);
         try {
             copyFile(object, upload);
-            syncPath(upload);
-            try (InputStream content = Files.newInputStream(upload)) {
-                verifier.verifyContent(key, content);
-            }
-            Files.move(upload, object, ATOMIC_MOVE);
+            commitUpload(upload, key, verifier);
         } finally {
             Files.deleteIfExists(upload);
         }

@@ -62,6 +62,11 @@ public interface ObjectStore extends AutoCloseable {
         return new StoreInstance(0, false);
     }
 
+    /** Returns a value that changes if the location comes to name another directory, as after an unmount. */
+    default String readDirectoryId() throws IOException {
+        return "";
+    }
+
     /**
      * Returns once every object survives a power loss. After a failure each one is unchanged or complete. A remote store
      * rejects content that differs from what was read from the source file. An existing object is replaced
@@ -78,17 +83,21 @@ public interface ObjectStore extends AutoCloseable {
     }
 
     /**
-     * As {@link #putObjects}, for an object of {@code source}. The copy is never a hard link, and the caller verifies it.
-     * Throws {@code NoSuchFileException} if the source lacks the object.
+     * As {@link #putObjects}, for an object of {@code source}. The copy is never a hard link, and it gets the key only if
+     * {@code verifier} has accepted its content. Throws {@code NoSuchFileException} if the source lacks the object.
      *
      * @param temporaryDirectory holds the object meanwhile if this store cannot read it from {@code source} directly
      */
-    default void copyObject(ObjectStore source, String key, Path temporaryDirectory) throws IOException {
+    default void copyObject(ObjectStore source, String key, Path temporaryDirectory, ContentVerifier verifier)
+            throws IOException {
         Path file = Files.createTempFile(temporaryDirectory, key, null);
         try {
             try (InputStream content = source.openObject(key);
                     OutputStream output = Files.newOutputStream(file)) {
                 content.transferTo(output);
+            }
+            try (InputStream content = Files.newInputStream(file)) {
+                verifier.verifyContent(key, content);
             }
             putObjects(Map.of(key, file));
         } finally {

@@ -42,6 +42,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
@@ -156,11 +157,12 @@ final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public void copyObject(ObjectStore source, String key, Path temporaryDirectory) throws IOException {
+    public void copyObject(ObjectStore source, String key, Path temporaryDirectory, ContentVerifier verifier)
+            throws IOException {
         if (source instanceof S3ObjectStore other && connection.hasSameAccess(other.connection)) {
             runRequests("copy " + other.getLocation() + key, () -> {
                 try {
-                    copyOnServer(other, key);
+                    copyOnServer(other, key, verifier);
                     return true;
                 } catch (NoSuchKeyException absent) {
                     throw new NoSuchFileException(other.getLocation() + key);
@@ -173,19 +175,22 @@ final class S3ObjectStore implements ObjectStore {
                 }
             });
         } else {
-            ObjectStore.super.copyObject(source, key, temporaryDirectory);
+            ObjectStore.super.copyObject(source, key, temporaryDirectory, verifier);
         }
     }
 
     /** One request may copy up to 5 GB, but its response must start within the idle timeout, so parts are smaller. */
-    private void copyOnServer(S3ObjectStore source, String key) throws IOException {
+    private void copyOnServer(S3ObjectStore source, String key, ContentVerifier verifier) throws IOException {
         String sourceKey = source.keyPrefix + key;
-        long sizeBytes = client.headObject(
-                        request -> request.bucket(source.bucket).key(sourceKey))
-                .contentLength();
+        HeadObjectResponse version =
+                client.headObject(request -> request.bucket(source.bucket).key(sourceKey));
+        long sizeBytes = version.contentLength();
+        // The copy fails if the source has changed since this verification.
+        source.verifyObject(key, verifier);
         if (sizeBytes <= PART_BYTES) {
             client.copyObject(request -> request.sourceBucket(source.bucket)
                     .sourceKey(sourceKey)
+                    .copySourceIfMatch(version.eTag())
                     .destinationBucket(bucket)
                     .destinationKey(keyPrefix + key));
             return;
@@ -196,6 +201,7 @@ final class S3ObjectStore implements ObjectStore {
                     "bytes=" + (partNumber - 1) * PART_BYTES + "-" + (Math.min(partNumber * PART_BYTES, sizeBytes) - 1);
             return client.uploadPartCopy(request -> request.sourceBucket(source.bucket)
                             .sourceKey(sourceKey)
+                            .copySourceIfMatch(version.eTag())
                             .copySourceRange(range)
                             .destinationBucket(bucket)
                             .destinationKey(keyPrefix + key)

@@ -89,11 +89,29 @@ class S3ObjectStoreTest {
                 ObjectStore target = openStore("s3://test/target")) {
             source.putObjects(Map.of("a1-0.text", Files.write(directory.resolve("copied"), content)));
 
-            target.copyObject(source, "a1-0.text", missingDirectory);
+            target.copyObject(source, "a1-0.text", missingDirectory, (_, _) -> {});
 
             assertThat(Arrays.mismatch(target.readObject("a1-0.text"), content)).isEqualTo(-1);
-            assertThatThrownBy(() -> target.copyObject(source, "absent", missingDirectory))
+            assertThatThrownBy(() -> target.copyObject(source, "absent", missingDirectory, (_, _) -> {}))
                     .isInstanceOf(NoSuchFileException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRejectedCopyReplacesNoObject(boolean isOnServer, @TempDir Path temporaryDirectory) throws IOException {
+        try (ObjectStore source =
+                        isOnServer ? openStore("s3://test/rejected") : ObjectStore.open(temporaryDirectory.toString());
+                ObjectStore target = openStore("s3://test/intact")) {
+            source.putObjects(Map.of("a1-0.text", Files.writeString(directory.resolve("rejected"), "damaged")));
+            target.putObjects(Map.of("a1-0.text", Files.writeString(directory.resolve("rejected"), "intact")));
+
+            assertThatThrownBy(() -> target.copyObject(source, "a1-0.text", temporaryDirectory, (_, _) -> {
+                        throw new IOException("rejected");
+                    }))
+                    .hasMessage("rejected");
+
+            assertThat(target.readObject("a1-0.text")).asString().isEqualTo("intact");
         }
     }
 
@@ -111,10 +129,11 @@ class S3ObjectStoreTest {
                             S3Connection.selectBackupVariables(variables),
                             S3ObjectStore.IDLE_TIMEOUT)) {
                 source.putObjects(Map.of("a1-0.text", Files.writeString(directory.resolve("near"), "content")));
-                assertThatThrownBy(() -> target.copyObject(source, "a1-0.text", directory.resolve("missing")))
+                assertThatThrownBy(() ->
+                                target.copyObject(source, "a1-0.text", directory.resolve("missing"), (_, _) -> {}))
                         .hasMessageContaining("missing");
 
-                target.copyObject(source, "a1-0.text", temporaryDirectory);
+                target.copyObject(source, "a1-0.text", temporaryDirectory, (_, _) -> {});
 
                 assertThat(target.readObject("a1-0.text")).asString().isEqualTo("content");
                 assertThat(temporaryDirectory).isEmptyDirectory();

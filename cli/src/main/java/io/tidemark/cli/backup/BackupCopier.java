@@ -18,7 +18,8 @@ import java.util.function.Consumer;
 
 /**
  * Makes one backup. The cluster may delete objects of the chosen checkpoint during the copy. The copy then goes on with
- * a newer checkpoint, of which it lacks only what was flushed or merged meanwhile.
+ * a newer checkpoint, of which it lacks only what was flushed or merged meanwhile. An object that is damaged in the store
+ * is omitted. The run then verifies the objects that only earlier backups have.
  */
 public final class BackupCopier {
     /** Supplies the cluster's newest usable checkpoint, with its {@code snapshot_ts} set. */
@@ -35,7 +36,17 @@ public final class BackupCopier {
 
     public record Options(Verification verification, int concurrency, Path temporaryDirectory) {}
 
-    public record Result(StoredCheckpoint checkpoint, long copiedObjectCount, long copiedBytes) {
+    /** @param defectsByKey the objects, of this backup or of earlier ones, of which neither location has an intact copy */
+    public record Result(
+            StoredCheckpoint checkpoint, long copiedObjectCount, long copiedBytes, Map<String, String> defectsByKey) {
+        /** Returns false if the backup lacks an object or a collection. */
+        public boolean isComplete() {
+            return checkpoint.content().getOmittedKeysCount() == 0
+                    && new IncompleteCollections(checkpoint.content(), Set.of())
+                            .listCollections()
+                            .isEmpty();
+        }
+
         public long getTotalBytes() {
             return checkpoint.listObjects().stream()
                     .mapToLong(object -> object.file().getSizeBytes())
@@ -43,12 +54,14 @@ public final class BackupCopier {
         }
     }
 
+    private static final String MISSING_REASON = "it is missing";
+
     private final ObjectStore source;
     private final BackupLocation target;
     private final Options options;
     private final Consumer<String> messages;
-    private final Set<SegmentObject> finishedObjects = ConcurrentHashMap.newKeySet();
-    private final Map<SegmentObject, String> sourceDefects = new ConcurrentHashMap<>();
+    private final Set<String> finishedKeys = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> sourceDefects = new ConcurrentHashMap<>();
     private final LongAdder copiedObjectCount = new LongAdder();
     private final LongAdder copiedBytes = new LongAdder();
 
@@ -63,81 +76,102 @@ public final class BackupCopier {
         while (true) {
             StoredCheckpoint checkpoint = checkpoints.awaitCheckpoint();
             target.beginCheckpoint(checkpoint);
-            // Merges replace the small segments soonest.
-            List<SegmentObject> objects = checkpoint.listObjects().stream()
-                    .filter(object -> !finishedObjects.contains(object))
-                    .sorted(Comparator.comparingLong(object -> object.file().getSizeBytes()))
-                    .toList();
-            checkNotDamaged(objects);
-            ParallelTasks.runForEach(objects, options.concurrency(), this::transferObject);
-            if (finishedObjects.containsAll(objects)) {
-                return new Result(target.commitCheckpoint(checkpoint), copiedObjectCount.sum(), copiedBytes.sum());
+            // Garbage collection deletes no object of the newest checkpoint, so one that fails again is damaged.
+            Set<String> failedKeys = Set.copyOf(sourceDefects.keySet());
+            List<String> omittedKeys = transferObjects(checkpoint.listObjects());
+            if (!failedKeys.containsAll(omittedKeys)) {
+                messages.accept("The store no longer has all objects of " + checkpoint.key()
+                        + "; continuing with its newest checkpoint");
+                continue;
             }
-            messages.accept("The store no longer has all objects of " + checkpoint.key()
-                    + "; continuing with its newest checkpoint");
+            StoredCheckpoint committed = target.commitCheckpoint(new StoredCheckpoint(
+                    checkpoint.key(),
+                    checkpoint.content().toBuilder()
+                            .addAllOmittedKeys(omittedKeys)
+                            .build()));
+            // The checkpoint of a run that began earlier can have an older snapshot.
+            if (committed.content().getSnapshotTs() >= checkpoint.content().getSnapshotTs()) {
+                var _ = transferObjects(target.listEarlierObjects());
+                return new Result(committed, copiedObjectCount.sum(), copiedBytes.sum(), Map.copyOf(sourceDefects));
+            }
         }
     }
 
-    /** Garbage collection deletes no object of the newest checkpoint. */
-    private void checkNotDamaged(List<SegmentObject> newestObjects) throws IOException {
-        for (SegmentObject object : newestObjects) {
-            if (sourceDefects.containsKey(object)) {
-                throw new IOException("Object " + object.getKey() + " of partition " + object.partition()
-                        + " is damaged in --object-store: " + sourceDefects.get(object)
-                        + ". No backup was added; repeat the command once the cluster has repaired it");
-            }
-        }
+    /** Returns the keys of the objects that still have no intact copy. */
+    private List<String> transferObjects(List<SegmentObject> objects) throws IOException, InterruptedException {
+        // Merges replace the small segments soonest.
+        List<SegmentObject> unfinished = objects.stream()
+                .filter(object -> !finishedKeys.contains(object.getKey()))
+                .sorted(Comparator.comparingLong(object -> object.file().getSizeBytes()))
+                .toList();
+        ParallelTasks.runForEach(unfinished, options.concurrency(), this::transferObject);
+        return unfinished.stream()
+                .map(SegmentObject::getKey)
+                .filter(sourceDefects::containsKey)
+                .toList();
     }
 
     private void transferObject(SegmentObject object) throws IOException {
-        boolean isTrusted = options.verification() == Verification.NEW && target.wasVerified(object);
-        if (target.hadObject(object)
-                && (isTrusted || findDefect(target.getStore(), object).isEmpty())) {
-            finishedObjects.add(object);
-            return;
+        boolean isTrusted =
+                options.verification() == Verification.NEW && target.wasVerified(object) && target.hadObject(object);
+        Optional<String> sourceDefect = Optional.empty();
+        // An overlapping run may have copied the object since the listing.
+        if (!isTrusted && findDefect(target.getStore(), object).isPresent()) {
+            sourceDefect = copyObject(object);
+        }
+        if (sourceDefect.isPresent()) {
+            sourceDefects.put(object.getKey(), sourceDefect.get());
+        } else {
+            sourceDefects.remove(object.getKey());
+            finishedKeys.add(object.getKey());
+        }
+    }
+
+    /** Returns the defect of the source if there is no intact copy afterwards. */
+    private Optional<String> copyObject(SegmentObject object) throws IOException {
+        try {
+            target.getStore().copyObject(source, object.getKey(), options.temporaryDirectory(), createVerifier(object));
+        } catch (IOException failure) {
+            if (findDefect(target.getStore(), object).isEmpty()) {
+                // An overlapping run has finished the object.
+                return Optional.empty();
+            }
+            // The listing throws during an outage of the store, which is no defect of the object.
+            return Optional.of(
+                    source.listKeys(object.getKey()).contains(object.getKey())
+                            ? findDefect(source, object).orElseThrow(() -> failure)
+                            : MISSING_REASON);
+        }
+        Optional<String> copyDefect = findDefect(target.getStore(), object);
+        if (copyDefect.isPresent()) {
+            // A newer run deletes the copy of an object that the cluster has replaced.
+            return Optional.of(findDefect(source, object)
+                    .orElseThrow(() -> new IOException(
+                            "The copy of object " + object.getKey() + " in --to is damaged: " + copyDefect.get())));
         }
         if (target.wasVerified(object)) {
             messages.accept(
-                    "warning: object " + object.getKey() + " of an earlier backup is damaged; copying it again");
+                    "warning: object " + object.getKey() + " of an earlier backup was damaged; copied it again");
         }
-        Optional<String> copyDefect = copyObject(object);
-        if (copyDefect.isEmpty()) {
-            copiedObjectCount.increment();
-            copiedBytes.add(object.file().getSizeBytes());
-            finishedObjects.add(object);
-        } else {
-            sourceDefects.put(
-                    object,
-                    findDefect(source, object)
-                            .orElseThrow(() -> new IOException("The copy of object " + object.getKey()
-                                    + " in --to is damaged: " + copyDefect.get())));
-        }
+        copiedObjectCount.increment();
+        copiedBytes.add(object.file().getSizeBytes());
+        return Optional.empty();
     }
 
-    /** Returns the defect of the copy. */
-    private Optional<String> copyObject(SegmentObject object) throws IOException {
-        try {
-            target.getStore().copyObject(source, object.getKey(), options.temporaryDirectory());
-        } catch (IOException failure) {
-            // A deletion during the transfer can cause any error.
-            if (source.listKeys(object.getKey()).contains(object.getKey())) {
-                throw failure;
-            }
-            return Optional.of(failure.toString());
-        }
-        return findDefect(target.getStore(), object);
+    private static ObjectStore.ContentVerifier createVerifier(SegmentObject object) {
+        return (key, content) -> SegmentFiles.verifyContent(Path.of(key), content, object.file(), _ -> {});
     }
 
-    private static Optional<String> findDefect(ObjectStore store, SegmentObject object) throws IOException {
+    private static Optional<String> findDefect(ObjectStore store, SegmentObject object) {
         try {
-            store.verifyObject(
-                    object.getKey(),
-                    (key, content) -> SegmentFiles.verifyContent(Path.of(key), content, object.file(), _ -> {}));
+            store.verifyObject(object.getKey(), createVerifier(object));
             return Optional.empty();
         } catch (NoSuchFileException _) {
-            return Optional.of("it is missing");
+            return Optional.of(MISSING_REASON);
         } catch (CorruptSegmentException corruption) {
             return Optional.of(corruption.getReason());
+        } catch (IOException failure) {
+            return Optional.of("it cannot be read: " + failure.getMessage());
         }
     }
 }

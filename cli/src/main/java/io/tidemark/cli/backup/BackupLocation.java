@@ -2,7 +2,9 @@ package io.tidemark.cli.backup;
 
 import com.google.common.collect.Iterables;
 import io.tidemark.api.cluster.ClusterId;
+import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.indexer.store.ObjectKeys;
@@ -10,32 +12,37 @@ import io.tidemark.storage.BackupMarker;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /**
  * One run's view of a backup location. Open it before the run chooses a checkpoint.
  *
  * <p>Concurrent runs need no lock. A run deletes only objects that existed before its checkpoint and are not in it,
- * which no newer checkpoint can name. A run with an older checkpoint withdraws it if it finds the newer one; otherwise
- * the newer run finds it.
+ * which no newer checkpoint can name. A run with an older checkpoint reports the newer one if it finds it; otherwise
+ * the newer run finds the older one.
  */
 public final class BackupLocation {
     private static final String STORE_MARKER_PREFIX = "cluster-v1-";
 
     private final ObjectStore store;
+    private final ClusterId clusterId;
+    private final String directoryId;
     private final Path temporaryDirectory;
     private final Map<String, Long> initialSizesByKey;
     private final List<String> initialCheckpointKeys;
     /** The objects of the initial checkpoints, which earlier runs have verified. */
-    private final Map<String, SegmentFile> verifiedFilesByKey;
+    private final Map<String, SegmentObject> verifiedObjectsByKey = new HashMap<>();
+    /** Those that a run has omitted since, because their copy was damaged or missing. */
+    private final Set<String> omittedKeys = new HashSet<>();
     /** The segment objects that are no newer than this run's latest checkpoint. */
     private final Set<String> deletionCandidates = new HashSet<>();
+
+    private HistoryPosition lastBackedUpWrite = HistoryPosition.getDefaultInstance();
 
     /**
      * Marks an unused location as a backup of {@code clusterId}, and throws if the location has another use.
@@ -44,15 +51,36 @@ public final class BackupLocation {
      */
     public BackupLocation(ObjectStore store, ClusterId clusterId, Path temporaryDirectory) throws IOException {
         this.store = store;
+        this.clusterId = clusterId;
         this.temporaryDirectory = temporaryDirectory;
+        directoryId = store.readDirectoryId();
         // Before the markers are listed, because every writer starts with its marker.
         initialCheckpointKeys = Checkpoints.listKeys(store);
         initialSizesByKey = store.listObjectSizes("");
         initialSizesByKey.keySet().stream()
                 .filter(key -> ObjectKeys.parseAttemptId(key).isPresent())
                 .forEach(deletionCandidates::add);
-        markLocation(clusterId);
-        verifiedFilesByKey = listFiles(initialCheckpointKeys);
+        markLocation();
+        for (String key : initialCheckpointKeys) {
+            try {
+                StoredCheckpoint.readCheckpoint(store, key).ifPresent(this::addEarlierBackup);
+            } catch (IOException _) {
+                // Its objects count as unverified, and the run reports it.
+            }
+        }
+    }
+
+    private void addEarlierBackup(StoredCheckpoint backup) {
+        Set<String> omitted = Set.copyOf(backup.content().getOmittedKeysList());
+        for (SegmentObject object : backup.listObjects()) {
+            if (!omitted.contains(object.getKey())) {
+                verifiedObjectsByKey.put(object.getKey(), object);
+                omittedKeys.remove(object.getKey());
+                deletionCandidates.add(object.getKey());
+            }
+        }
+        omittedKeys.addAll(omitted);
+        lastBackedUpWrite = backup.content().getLastWrite();
     }
 
     /** Returns true if {@code store} is the cluster's store, or a copy of it. */
@@ -60,8 +88,9 @@ public final class BackupLocation {
         return !store.listKeys(STORE_MARKER_PREFIX + clusterId).isEmpty();
     }
 
-    private void markLocation(ClusterId clusterId) throws IOException {
-        if (BackupMarker.listClusterIds(store).isEmpty()) {
+    private void markLocation() throws IOException {
+        boolean isUnmarked = BackupMarker.listClusterIds(store).isEmpty();
+        if (isUnmarked) {
             if (!deletionCandidates.isEmpty()
                     || !initialCheckpointKeys.isEmpty()
                     || !store.listKeys(STORE_MARKER_PREFIX).isEmpty()) {
@@ -72,6 +101,9 @@ public final class BackupLocation {
         }
         for (ClusterId ownerId : BackupMarker.listClusterIds(store)) {
             if (!ownerId.equals(clusterId)) {
+                if (isUnmarked) {
+                    BackupMarker.deleteMarker(store, clusterId);
+                }
                 throw new IOException("--to is a backup of cluster " + ownerId + ", but --url is of cluster "
                         + clusterId + "; each cluster needs its own directory or prefix");
             }
@@ -90,8 +122,13 @@ public final class BackupLocation {
         if (newestKey.compareTo(checkpoint.key()) > 0) {
             throw createOtherHistoryFailure(newestKey + " is newer than the cluster's " + checkpoint.key());
         }
+        if (Epochs.lacksPosition(checkpoint.content().getEpochHistory(), lastBackedUpWrite)) {
+            throw createOtherHistoryFailure(
+                    "write of commit_ts " + lastBackedUpWrite.getTs() + " is not in the cluster");
+        }
         for (SegmentObject object : checkpoint.listObjects()) {
-            SegmentFile earlier = verifiedFilesByKey.getOrDefault(object.getKey(), object.file());
+            SegmentFile earlier =
+                    verifiedObjectsByKey.getOrDefault(object.getKey(), object).file();
             if (earlier.getChecksum() != object.file().getChecksum()
                     || earlier.getSizeBytes() != object.file().getSizeBytes()) {
                 throw createOtherHistoryFailure(object.getKey() + " differs from the cluster's");
@@ -112,67 +149,81 @@ public final class BackupLocation {
     }
 
     boolean wasVerified(SegmentObject object) {
-        return verifiedFilesByKey.containsKey(object.getKey());
+        return verifiedObjectsByKey.containsKey(object.getKey()) && !omittedKeys.contains(object.getKey());
     }
 
-    /**
-     * Makes the backup visible. Returns {@code checkpoint}, or the newer one of a concurrent run that stands in for it.
-     */
+    List<SegmentObject> listEarlierObjects() {
+        return List.copyOf(verifiedObjectsByKey.values());
+    }
+
+    Set<String> getDeletionCandidates() {
+        return deletionCandidates;
+    }
+
+    /** Makes the backup visible. Returns it, or the checkpoint of a concurrent run that has the same key or a newer one. */
     StoredCheckpoint commitCheckpoint(StoredCheckpoint checkpoint) throws IOException {
-        StoredCheckpoint newest = selectNewest(checkpoint);
-        if (newest.equals(checkpoint)) {
+        checkSameLocation();
+        // In this order, because a newer run deletes objects only after its commit.
+        boolean hasObjects = hasAllObjects(checkpoint);
+        Optional<StoredCheckpoint> committed = findCommitted(checkpoint);
+        if (committed.isEmpty() && !hasObjects) {
+            throw createUnmountedFailure();
+        }
+        StoredCheckpoint result = committed.isPresent() ? committed.get() : writeCheckpoint(checkpoint);
+        checkSameLocation();
+        return result;
+    }
+
+    private StoredCheckpoint writeCheckpoint(StoredCheckpoint checkpoint) throws IOException {
+        try {
             Checkpoints.writeCheckpoint(
                     store, StoredCheckpoint.parseTs(checkpoint.key()), checkpoint.content(), temporaryDirectory);
-            boolean isIntact = StoredCheckpoint.readCheckpoint(store, checkpoint.key())
-                    .filter(checkpoint::equals)
-                    .isPresent();
-            newest = selectNewest(checkpoint);
-            if (!newest.equals(checkpoint)) {
-                store.deleteObjects(List.of(checkpoint.key()));
-            } else if (!isIntact) {
-                throw new IOException("--to did not return the content that was written to " + checkpoint.key());
+        } catch (IOException failure) {
+            // A run that has committed aborts this upload.
+            return findCommitted(checkpoint).orElseThrow(() -> failure);
+        }
+        StoredCheckpoint committed = findCommitted(checkpoint)
+                .orElseThrow(() ->
+                        new IOException("--to did not return the content that was written to " + checkpoint.key()));
+        // A complete one stays, because another run may have reported it.
+        if (!committed.key().equals(checkpoint.key()) && !hasAllObjects(checkpoint)) {
+            store.deleteObjects(List.of(checkpoint.key()));
+        }
+        return committed;
+    }
+
+    /** Returns the newest checkpoint from the key of {@code checkpoint} on, unless {@code checkpoint} should replace it. */
+    private Optional<StoredCheckpoint> findCommitted(StoredCheckpoint checkpoint) throws IOException {
+        List<String> keys = Checkpoints.listKeys(store);
+        for (String key : keys.reversed()) {
+            if (key.compareTo(checkpoint.key()) < 0) {
+                break;
+            }
+            Optional<StoredCheckpoint> stored =
+                    StoredCheckpoint.readCheckpoint(store, key).filter(other -> !checkpoint.completesBackup(other));
+            if (stored.isPresent()) {
+                return stored;
             }
         }
-        return newest;
+        // A newer run may have committed its checkpoint, and deleted the listed ones.
+        return keys.equals(Checkpoints.listKeys(store)) ? Optional.empty() : findCommitted(checkpoint);
     }
 
-    private StoredCheckpoint selectNewest(StoredCheckpoint checkpoint) throws IOException {
-        return StoredCheckpoint.findNewest(store, _ -> true)
-                .filter(stored -> stored.key().compareTo(checkpoint.key()) > 0)
-                .orElse(checkpoint);
+    private boolean hasAllObjects(StoredCheckpoint checkpoint) throws IOException {
+        Set<String> keys = new HashSet<>(store.listKeys(""));
+        keys.addAll(checkpoint.content().getOmittedKeysList());
+        return checkpoint.listObjects().stream().map(SegmentObject::getKey).allMatch(keys::contains);
     }
 
-    /**
-     * Deletes the checkpoints that are over {@code retention} older than {@code committed}, then the objects that no other names,
-     * and what interrupted runs have left. Returns the number of deleted checkpoints.
-     *
-     * @param sourceKeys the objects of the cluster's store, which a concurrent run may be uploading
-     */
-    public int deleteExpiredBackups(StoredCheckpoint committed, Duration retention, Set<String> sourceKeys)
-            throws IOException {
-        long oldestRetainedTs = StoredCheckpoint.parseTs(committed.key()) - TimeUnit.MICROSECONDS.convert(retention);
-        List<String> expiredKeys = Checkpoints.listKeys(store).stream()
-                .filter(key -> StoredCheckpoint.parseTs(key) < oldestRetainedTs)
-                .toList();
-        store.deleteObjects(expiredKeys);
-        Set<String> retainedKeys =
-                new HashSet<>(listFiles(Checkpoints.listKeys(store)).keySet());
-        // A concurrent run may have replaced this checkpoint since the listing.
-        committed.listObjects().forEach(object -> retainedKeys.add(object.getKey()));
-        store.deleteObjects(deletionCandidates.stream()
-                .filter(key -> !retainedKeys.contains(key))
-                .toList());
-        store.abortUploads(key -> !sourceKeys.contains(key));
-        return expiredKeys.size();
-    }
-
-    private Map<String, SegmentFile> listFiles(List<String> checkpointKeys) throws IOException {
-        Map<String, SegmentFile> filesByKey = new HashMap<>();
-        for (String key : checkpointKeys) {
-            StoredCheckpoint.readCheckpoint(store, key)
-                    .ifPresent(checkpoint ->
-                            checkpoint.listObjects().forEach(object -> filesByKey.put(object.getKey(), object.file())));
+    private void checkSameLocation() throws IOException {
+        if (!store.readDirectoryId().equals(directoryId)
+                || !BackupMarker.listClusterIds(store).contains(clusterId)) {
+            throw createUnmountedFailure();
         }
-        return filesByKey;
+    }
+
+    private static IOException createUnmountedFailure() {
+        return new IOException("--to has lost objects during the run, so the backup is not confirmed. If its volume was"
+                + " unmounted, empty the mount point, mount the volume and repeat the command");
     }
 }

@@ -28,6 +28,7 @@ public final class CheckpointWaiter implements BackupCopier.CheckpointSource {
     private final Duration timeout;
     private final Consumer<String> messages;
     private long requiredTs;
+    private boolean hasTimedOut;
 
     public CheckpointWaiter(TidemarkClient client, ObjectStore store, Duration timeout, Consumer<String> messages) {
         this.client = client;
@@ -46,20 +47,28 @@ public final class CheckpointWaiter implements BackupCopier.CheckpointSource {
             }
             long flushTs = 0;
             for (Stopwatch stopwatch = Stopwatch.createStarted(); ; Thread.sleep(POLL_INTERVAL)) {
-                Optional<StoredCheckpoint> newest =
-                        StoredCheckpoint.findNewest(store, _ -> true).map(CheckpointWaiter::selectSnapshot);
-                Optional<String> blocker = newest.isPresent()
-                        ? findBlocker(newest.get().content(), requiredTs)
+                Optional<StoredCheckpoint> newest = StoredCheckpoint.findNewest(store, _ -> true);
+                Optional<StoredCheckpoint> selected = newest.map(CheckpointWaiter::selectSnapshot);
+                Optional<String> blocker = selected.isPresent()
+                        ? findBlocker(selected.get().content(), requiredTs)
                         : Optional.of("it has none");
                 if (blocker.isEmpty()) {
-                    return newest.orElseThrow();
+                    return selected.orElseThrow();
                 }
-                if (newest.map(checkpoint -> checkpoint.content().getSnapshotTs())
+                boolean isLate = stopwatch.elapsed().compareTo(timeout) > 0;
+                hasTimedOut |= isLate;
+                Optional<StoredCheckpoint> partial = newest.filter(_ -> hasTimedOut)
+                        .flatMap(checkpoint -> selectPartialSnapshot(checkpoint, requiredTs));
+                if (partial.isPresent()) {
+                    messages.accept("warning: --timeout has passed, and " + blocker.get());
+                    return partial.get();
+                }
+                if (newest.map(checkpoint -> Checkpoints.getMinFlushedTs(checkpoint.content()))
                                 .orElse(0L)
                         >= flushTs) {
                     flushTs = client.requestFlush();
                 }
-                if (stopwatch.elapsed().compareTo(timeout) > 0) {
+                if (isLate) {
                     throw new IOException(
                             "--object-store got no checkpoint with commit_ts " + requiredTs + " within --timeout of "
                                     + timeout.toSeconds() + " s: " + blocker.get()
@@ -69,39 +78,71 @@ public final class CheckpointWaiter implements BackupCopier.CheckpointSource {
         }
     }
 
-    /** Sets {@code snapshot_ts} to the newest snapshot that all partitions have flushed. */
+    /** Sets {@code snapshot_ts} to the newest snapshot that all partitions have flushed, and whose collections are known. */
     static StoredCheckpoint selectSnapshot(StoredCheckpoint checkpoint) {
-        long snapshotTs = checkpoint.content().getManifestsList().stream()
+        Checkpoint content = checkpoint.content();
+        Checkpoint.Builder selected = content.toBuilder().clearEarlierCatalog();
+        if (content.hasEarlierCatalog()) {
+            selected.setSnapshotTs(content.getEarlierCatalog().getSnapshotTs())
+                    .setHasEarlierCollections(true)
+                    .clearCollections()
+                    .addAllCollections(content.getEarlierCatalog().getCollectionsList());
+        } else {
+            selected.setSnapshotTs(Checkpoints.getMinFlushedTs(content));
+        }
+        return new StoredCheckpoint(checkpoint.key(), selected.build());
+    }
+
+    /**
+     * Returns a snapshot that lacks the collections of the partitions whose flush is blocked by damage, and those that were
+     * published after it. Returns empty if there is another obstacle.
+     */
+    static Optional<StoredCheckpoint> selectPartialSnapshot(StoredCheckpoint checkpoint, long requiredTs) {
+        Checkpoint content = checkpoint.content();
+        long snapshotTs = content.getManifestsList().stream()
+                .filter(manifest -> manifest.getFlushedTs() >= requiredTs || manifest.getDamageCount() == 0)
                 .mapToLong(PartitionManifest::getFlushedTs)
                 .min()
-                .orElseThrow();
-        return new StoredCheckpoint(
-                checkpoint.key(),
-                checkpoint.content().toBuilder().setSnapshotTs(snapshotTs).build());
+                .orElse(0);
+        Checkpoint partial = content.toBuilder()
+                .clearEarlierCatalog()
+                .setSnapshotTs(snapshotTs)
+                .build();
+        return snapshotTs >= requiredTs && findUnreadablePartition(partial).isEmpty()
+                ? Optional.of(new StoredCheckpoint(checkpoint.key(), partial))
+                : Optional.empty();
     }
 
     /** Returns why the checkpoint's {@code snapshot_ts} is not a complete snapshot from {@code requiredTs} on. */
     static Optional<String> findBlocker(Checkpoint checkpoint, long requiredTs) {
         for (PartitionManifest manifest : checkpoint.getManifestsList()) {
-            if (LegacySegments.hasLegacySegment(manifest)) {
-                return Optional.of("partition " + manifest.getPartition()
-                        + " still has segments of release 0.3.0, which recover cannot read");
-            }
             if (manifest.getFlushedTs() < requiredTs) {
                 return Optional.of(
                         "partition " + manifest.getPartition() + " has flushed only " + manifest.getFlushedTs());
             }
         }
+        if (checkpoint.getSnapshotTs() < requiredTs) {
+            return Optional.of("a collection was published after the oldest flush");
+        }
+        return findUnreadablePartition(checkpoint)
+                .or(() -> checkpoint.getCollectionsList().stream()
+                        .filter(collection -> collection.getPublishedTs() > checkpoint.getSnapshotTs())
+                        .map(Collection::getName)
+                        .filter(name -> !CollectionNames.isHidden(name))
+                        .findFirst()
+                        .map(name -> "'" + name + "' was published after the oldest flush"));
+    }
+
+    private static Optional<String> findUnreadablePartition(Checkpoint checkpoint) {
         for (int partition = 0; partition < checkpoint.getManifestsCount(); partition++) {
+            if (LegacySegments.hasLegacySegment(checkpoint.getManifests(partition))) {
+                return Optional.of(
+                        "partition " + partition + " still has segments of release 0.3.0, which recover cannot read");
+            }
             if (Checkpoints.getOldestSnapshotTs(checkpoint, partition) > checkpoint.getSnapshotTs()) {
                 return Optional.of("partition " + partition + " no longer has snapshot " + checkpoint.getSnapshotTs());
             }
         }
-        return checkpoint.getCollectionsList().stream()
-                .filter(collection -> collection.getPublishedTs() > checkpoint.getSnapshotTs())
-                .map(Collection::getName)
-                .filter(name -> !CollectionNames.isHidden(name))
-                .findFirst()
-                .map(name -> "'" + name + "' was published after the oldest flush");
+        return Optional.empty();
     }
 }

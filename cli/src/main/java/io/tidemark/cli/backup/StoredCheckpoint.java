@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** A checkpoint and its object key. Keys sort by age. */
@@ -37,6 +38,14 @@ public record StoredCheckpoint(String key, Checkpoint content) {
     /** Returns the cluster's timestamp when the checkpoint with this key was taken. */
     static long parseTs(String key) {
         return Long.parseLong(key.substring(key.lastIndexOf('-') + 1));
+    }
+
+    /** Returns true if this is the same backup as {@code other}, with some of the objects that the other omits. */
+    boolean completesBackup(StoredCheckpoint other) {
+        return key.equals(other.key)
+                && content.getSnapshotTs() == other.content.getSnapshotTs()
+                && content.getOmittedKeysCount() < other.content.getOmittedKeysCount()
+                && Set.copyOf(other.content.getOmittedKeysList()).containsAll(content.getOmittedKeysList());
     }
 
     List<SegmentObject> listObjects() {

@@ -25,7 +25,10 @@ record RecoveryPoint(Collection collection, Map<Integer, Long> tsByPartition) {
     static RecoveryPoint findLatest(Checkpoint checkpoint, Collection collection) {
         Map<Integer, Long> tsByPartition = new HashMap<>();
         for (int partition : Partitioning.listPartitions(collection, checkpoint.getManifestsCount())) {
-            tsByPartition.put(partition, checkpoint.getManifests(partition).getFlushedTs());
+            long flushedTs = checkpoint.getManifests(partition).getFlushedTs();
+            // The name may have had another collection after the snapshot.
+            tsByPartition.put(
+                    partition, checkpoint.getHasEarlierCollections() ? checkpoint.getSnapshotTs() : flushedTs);
         }
         return new RecoveryPoint(collection, tsByPartition);
     }

@@ -8,9 +8,14 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.Checkpoint;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.Epoch;
+import io.tidemark.api.proto.EpochHistory;
+import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.cli.backup.BackupCopier.Verification;
 import io.tidemark.indexer.checkpoint.Checkpoints;
+import io.tidemark.storage.BackupMarker;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -21,11 +26,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupCopierTest {
     private static final ClusterId CLUSTER_ID = new ClusterId("0123456789abcdef");
@@ -41,9 +50,16 @@ class BackupCopierTest {
     private ObjectStore target;
     private Verification verification = Verification.ALL;
     private long latestTs;
+    private long epochId = 1;
+    /** What the last run reported. */
+    private List<String> problems = List.of();
 
     private interface CallListener {
         void interceptCall(String methodName) throws Exception;
+    }
+
+    private interface ThrowingRunnable {
+        void run() throws Exception;
     }
 
     @BeforeEach
@@ -84,28 +100,160 @@ class BackupCopierTest {
         assertThat(result.copiedObjectCount()).isEqualTo(3);
     }
 
-    @Test
-    void addsNoBackupIfTheStoreIsDamaged() throws Exception {
-        replaceSegments(1, 2);
-        Files.write(sourceDirectory.resolve(formatKey(2)), new byte[OBJECT_BYTES]);
-        assertThatThrownBy(() -> runBackup(target, UNLIMITED))
-                .hasMessageContainingAll(formatKey(2), "damaged in --object-store", "checksum");
-        Files.delete(sourceDirectory.resolve(formatKey(2)));
-        assertThatThrownBy(() -> runBackup(target, UNLIMITED)).hasMessageContainingAll(formatKey(2), "it is missing");
-        assertThat(verifyBackups()).isZero();
+    @ParameterizedTest
+    @ValueSource(strings = {"corrupt", "missing", "unreadable"})
+    void aDamagedObjectCostsOnlyItsCollectionWhoseLastBackupStays(String damage) throws Exception {
+        for (int sequence = 2; sequence <= 3; sequence++) {
+            replaceSegments(1, sequence);
+            runBackup(target, UNLIMITED);
+        }
+        String lastCompleteKey = Checkpoints.listKeys(target).getLast();
 
-        // The first run has left a damaged copy of the right size.
+        for (int round = 0; round < 2; round++) {
+            replaceSegments(1, 4, 5);
+            damageObject(sourceDirectory.resolve(formatKey(4)), damage);
+            StoredCheckpoint partial = runBackup(target, Duration.ZERO).checkpoint();
+
+            assertThat(Checkpoints.listKeys(target)).containsExactly(lastCompleteKey, partial.key());
+            assertThat(target.listKeys("a")).containsExactly(formatKey(1), formatKey(3), formatKey(5));
+            assertThat(String.join("\n", problems))
+                    .contains(formatKey(4), "[even]")
+                    .doesNotContain("odd");
+        }
+
+        // A failed run of release 0.6.0 could leave a damaged copy of the right size.
+        Files.write(targetDirectory.resolve(formatKey(4)), new byte[OBJECT_BYTES]);
         verification = Verification.NEW;
-        replaceSegments(1, 2);
-        runBackup(target, UNLIMITED);
+        replaceSegments(1, 4, 5);
+        runBackup(target, Duration.ZERO);
         assertThat(verifyBackups()).isOne();
+        assertThat(problems).isEmpty();
+    }
+
+    @Test
+    void aDamagedSourceNeverReplacesTheCopyOfAnOverlappingRun() throws Exception {
+        replaceSegments(1);
+
+        runBackup(
+                interceptFirstCall("copyObject", () -> {
+                    runBackup(target, UNLIMITED);
+                    damageObject(sourceDirectory.resolve(formatKey(1)), "corrupt");
+                }),
+                UNLIMITED);
+
+        assertThat(verifyBackups()).isOne();
+        assertThat(problems).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NEW, false", "ALL, false", "ALL, true"})
+    void failsIfTheVolumeIsUnmounted(Verification selected, boolean hasMountPointMarker) throws Exception {
+        replaceSegments(1);
+        runBackup(target, UNLIMITED);
+        replaceSegments(2, 1);
+        verification = selected;
+        ObjectStore unmounting = interceptFirstCall("copyObject", () -> {
+            Files.move(targetDirectory, directory.resolve("volume"));
+            Files.createDirectory(targetDirectory);
+            if (hasMountPointMarker) {
+                BackupMarker.writeMarker(target, CLUSTER_ID, directory);
+            }
+        });
+
+        assertThatThrownBy(() -> runBackup(unmounting, UNLIMITED)).hasMessageContaining("unmounted");
+        assertThat(Checkpoints.listKeys(target)).isEmpty();
+    }
+
+    @Test
+    void repairsOrReportsAnObjectThatOnlyAnOlderBackupHas() throws Exception {
+        replaceSegments(1, 2);
+        String olderKey = runBackup(target, UNLIMITED).checkpoint().key();
+        replaceSegments(3);
+        Files.write(sourceDirectory.resolve(formatKey(1)), createContent(formatKey(1)));
+        damageObject(targetDirectory.resolve(formatKey(1)), "corrupt");
+        damageObject(targetDirectory.resolve(formatKey(2)), "corrupt");
+
+        runBackup(target, UNLIMITED);
+
+        assertThat(target.readObject(formatKey(1))).isEqualTo(createContent(formatKey(1)));
+        assertThat(problems).singleElement().asString().contains(olderKey, formatKey(2), "[even]");
+        runBackup(target, Duration.ZERO);
+        assertThat(problems).as("after the damaged backup has expired").isEmpty();
+    }
+
+    @Test
+    void continuesPastUnreadableFilesOfEarlierBackups() throws Exception {
+        replaceSegments(1, 2);
+        String olderKey = runBackup(target, UNLIMITED).checkpoint().key();
+        damageObject(targetDirectory.resolve(formatKey(1)), "unreadable");
+        damageObject(targetDirectory.resolve(olderKey), "unreadable");
+        replaceSegments(1);
+
+        runBackup(target, UNLIMITED);
+
+        assertThat(target.readObject(formatKey(1))).isEqualTo(createContent(formatKey(1)));
+        assertThat(target.listKeys("a"))
+                .as("what the unreadable checkpoint may name")
+                .contains(formatKey(2));
+        assertThat(problems).singleElement().asString().contains(olderKey);
+    }
+
+    @Test
+    void deletesThePartialCopiesOfKilledRuns() throws Exception {
+        replaceSegments(1);
+        Path partialCopy = Files.createFile(targetDirectory.resolve(".upload-" + formatKey(1) + "~killed"));
+        Path activeCopy = Files.createFile(targetDirectory.resolve(".upload-" + formatKey(2) + "~active"));
+        Files.write(sourceDirectory.resolve(formatKey(2)), createContent(formatKey(2)));
+
+        runBackup(target, UNLIMITED);
+
+        assertThat(partialCopy).doesNotExist();
+        assertThat(activeCopy).exists();
+    }
+
+    @Test
+    void aSlowRunKeepsTheCheckpointThatAnotherHasReported() throws Exception {
+        replaceSegments(1);
+        runBackup(target, UNLIMITED);
+        replaceSegments(1, 2);
+
+        runBackup(
+                interceptFirstCall("putObjects", () -> {
+                    runBackup(target, UNLIMITED);
+                    replaceSegments(3);
+                    runBackup(target, UNLIMITED);
+                }),
+                UNLIMITED);
+
+        assertThat(verifyBackups()).isEqualTo(3);
+    }
+
+    @Test
+    void theLoserOfARaceForAnEmptyLocationLeavesNoMarker() throws Exception {
+        replaceSegments(1);
+        ObjectStore racing = interceptFirstCall("putObjects", () -> runBackup(target, UNLIMITED));
+
+        assertThatThrownBy(() -> new BackupLocation(racing, new ClusterId("f".repeat(16)), directory))
+                .hasMessageContaining("--to is a backup of cluster " + CLUSTER_ID);
+        assertThat(BackupMarker.listClusterIds(target)).containsExactly(CLUSTER_ID);
+    }
+
+    @Test
+    void refusesAClusterThatLacksAWriteOfTheLastBackup() throws Exception {
+        replaceSegments(1);
+        runBackup(target, UNLIMITED);
+        epochId++;
+        replaceSegments(2);
+
+        assertThatThrownBy(() -> runBackup(target, Duration.ZERO)).hasMessageContaining("Pass a new location");
+        assertThat(target.listKeys("a")).containsExactly(formatKey(1));
     }
 
     @Test
     void addsNoBackupIfACopyIsDamaged() throws Exception {
         replaceSegments(1);
         ObjectStore damaging = interceptCalls(target, name -> {
-            if (name.equals("verifyObject")) {
+            if (name.equals("verifyObject") && Files.exists(targetDirectory.resolve(formatKey(1)))) {
                 Files.write(targetDirectory.resolve(formatKey(1)), new byte[OBJECT_BYTES]);
             }
         });
@@ -249,7 +397,63 @@ class BackupCopierTest {
                 .contains("segments of release 0.3.0");
     }
 
-    /** Advances the cluster by a second, in which it comes to have only these segments and deletes all other objects. */
+    @Test
+    void takesTheEarlierCatalogIfACollectionWasPublishedAfterTheFlush() {
+        Checkpoint.Builder checkpoint = Checkpoint.newBuilder();
+        checkpoint.addManifestsBuilder().setFlushedTs(30);
+        checkpoint.addCollectionsBuilder().setId(2).setName("tickets").setPublishedTs(31);
+        checkpoint
+                .getEarlierCatalogBuilder()
+                .setSnapshotTs(20)
+                .addCollectionsBuilder()
+                .setId(1)
+                .setName("tickets");
+
+        Checkpoint selected = CheckpointWaiter.selectSnapshot(new StoredCheckpoint("key", checkpoint.build()))
+                .content();
+
+        assertThat(CheckpointWaiter.findBlocker(selected, 20)).isEmpty();
+        assertThat(selected.getSnapshotTs()).isEqualTo(20);
+        assertThat(selected.getCollectionsList()).extracting(Collection::getId).containsExactly(1L);
+        assertThat(CheckpointWaiter.findBlocker(selected, 21)).isPresent();
+    }
+
+    @Test
+    void aDamagedPartitionThatCannotFlushCostsOnlyItsCollections() {
+        Checkpoint.Builder checkpoint = Checkpoint.newBuilder();
+        checkpoint.addManifestsBuilder().setFlushedTs(10);
+        checkpoint.addManifestsBuilder().setPartition(1).setFlushedTs(30);
+        checkpoint.addCollectionsBuilder().setName("articles").setPartitionCount(1);
+        checkpoint
+                .addCollectionsBuilder()
+                .setName("tickets")
+                .setPartitionCount(1)
+                .setFirstPartition(1);
+        assertThat(CheckpointWaiter.selectPartialSnapshot(new StoredCheckpoint("key", checkpoint.build()), 20))
+                .isEmpty();
+        checkpoint.getManifestsBuilder(0).addDamageBuilder();
+
+        Checkpoint partial = CheckpointWaiter.selectPartialSnapshot(new StoredCheckpoint("key", checkpoint.build()), 20)
+                .orElseThrow()
+                .content();
+
+        assertThat(partial.getSnapshotTs()).isEqualTo(30);
+        assertThat(new IncompleteCollections(partial, Set.of()).listNames()).containsExactly("articles");
+    }
+
+    private void damageObject(Path file, String damage) throws IOException {
+        Files.delete(file);
+        if (damage.equals("corrupt")) {
+            Files.write(file, new byte[OBJECT_BYTES]);
+        } else if (damage.equals("unreadable")) {
+            Files.createSymbolicLink(file, directory);
+        }
+    }
+
+    /**
+     * Advances the cluster by a second, in which it comes to have only these segments and deletes all other objects. A
+     * segment has the collection {@code odd} or {@code even}, as its sequence is.
+     */
     private void replaceSegments(int... sequences) throws IOException {
         source.deleteObjects(source.listKeys(""));
         latestTs += 1_000_000;
@@ -259,6 +463,7 @@ class BackupCopierTest {
             Files.write(sourceDirectory.resolve(formatKey(sequence)), content);
             manifest.addSegmentsBuilder()
                     .setName("a1-p0-" + sequence)
+                    .addCollectionIds(2 - sequence % 2)
                     .addFilesBuilder()
                     .setExtension("rows")
                     .setSizeBytes(OBJECT_BYTES)
@@ -270,6 +475,14 @@ class BackupCopierTest {
                 Checkpoint.newBuilder()
                         .setFormatVersion(1)
                         .addManifests(manifest)
+                        .addCollections(
+                                Collection.newBuilder().setId(1).setName("odd").setPartitionCount(1))
+                        .addCollections(
+                                Collection.newBuilder().setId(2).setName("even").setPartitionCount(1))
+                        .setLastWrite(
+                                HistoryPosition.newBuilder().setTs(latestTs).setEpochId(epochId))
+                        .setEpochHistory(EpochHistory.newBuilder()
+                                .addEpochs(Epoch.newBuilder().setId(epochId)))
                         .build(),
                 directory);
     }
@@ -297,7 +510,8 @@ class BackupCopierTest {
                         source, location, new BackupCopier.Options(verification, 1, directory), _ -> {})
                 .copyBackup(() -> CheckpointWaiter.selectSnapshot(
                         StoredCheckpoint.findNewest(source, _ -> true).orElseThrow()));
-        var _ = location.deleteExpiredBackups(result.checkpoint(), retention, Set.copyOf(source.listKeys("")));
+        var _ = new BackupExpiry(location, result).deleteExpiredBackups(retention, Set.copyOf(source.listKeys("")));
+        problems = BackupProblems.listProblems(location, result);
         return result;
     }
 
@@ -311,6 +525,15 @@ class BackupCopierTest {
             }
         }
         return keys.size();
+    }
+
+    private ObjectStore interceptFirstCall(String methodName, ThrowingRunnable action) {
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        return interceptCalls(target, name -> {
+            if (name.equals(methodName) && isFirst.getAndSet(false)) {
+                action.run();
+            }
+        });
     }
 
     private static ObjectStore interceptCalls(ObjectStore store, CallListener listener) {

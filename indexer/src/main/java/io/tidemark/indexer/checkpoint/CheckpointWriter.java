@@ -35,6 +35,7 @@ public final class CheckpointWriter {
     private final ObjectStore store;
     private final Path scratchDirectory;
     private final CheckpointHold hold;
+    private final CatalogHistory catalogHistory;
     private final long createdTs;
     /** The timestamp before which checkpoints have expired. */
     private volatile long expiredBeforeTs;
@@ -49,6 +50,7 @@ public final class CheckpointWriter {
         this.store = store;
         this.scratchDirectory = scratchDirectory;
         this.hold = new CheckpointHold(store, storeCopyHold);
+        this.catalogHistory = new CatalogHistory(view);
         this.createdTs = view.getLatestCut().getTs();
     }
 
@@ -77,7 +79,7 @@ public final class CheckpointWriter {
     /** Writes a checkpoint if the view has changed. */
     public void updateCheckpoint() throws IOException {
         long ts = view.getLatestCut().getTs();
-        Checkpoint current = captureView();
+        Checkpoint current = catalogHistory.addEarlierCatalog(captureView(), ts);
         if (written != null
                 && ts - writtenTs < REWRITE_INTERVAL_MICROS
                 && written.getLastWrite().equals(current.getLastWrite())
@@ -106,6 +108,7 @@ public final class CheckpointWriter {
                 .setLastWrite(view.getLastWrite())
                 .setClusterId(ClusterId.fromCursorKey(view.getCursorKey()).text())
                 .setPosition(getLatestPosition())
+                .setEpochHistory(view.getEpochHistory())
                 .build();
         // A collection may use a partition that was added during the capture.
         return captured.getManifestsCount() == view.getPartitionCount() ? captured : captureView();

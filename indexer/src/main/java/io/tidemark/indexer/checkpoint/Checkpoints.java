@@ -80,6 +80,14 @@ public final class Checkpoints {
                 .toList();
     }
 
+    /** Returns the newest snapshot that all partitions have flushed. */
+    public static long getMinFlushedTs(Checkpoint checkpoint) {
+        return checkpoint.getManifestsList().stream()
+                .mapToLong(PartitionManifest::getFlushedTs)
+                .min()
+                .orElseThrow();
+    }
+
     /** Returns the oldest snapshot that the partition's segments are known to have. They always have that of their flush. */
     public static long getOldestSnapshotTs(Checkpoint checkpoint, int partition) {
         PartitionManifest manifest = checkpoint.getManifests(partition);
@@ -100,9 +108,11 @@ public final class Checkpoints {
 
     /** Returns the keys from oldest to newest. */
     public static List<String> listKeys(ObjectStore store) throws IOException {
-        return store.listKeys(KEY_PREFIX).stream()
-                .filter(key -> key.matches(KEY_PREFIX + "[0-9]{16}"))
-                .toList();
+        return store.listKeys(KEY_PREFIX).stream().filter(Checkpoints::isKey).toList();
+    }
+
+    public static boolean isKey(String key) {
+        return key.matches(KEY_PREFIX + "[0-9]{16}");
     }
 
     public static String formatKey(long ts) {

@@ -20,6 +20,7 @@ import io.tidemark.index.segment.SegmentDecoder;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.index.segment.SegmentWriter;
 import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.indexer.checkpoint.DroppedRows;
 import io.tidemark.indexer.flush.LogBuffer;
 import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.indexer.store.SegmentCache;
@@ -223,6 +224,8 @@ public final class SegmentPublisher {
 
     public Retention getRetention() {
         // A segment records that it omits the drops through its horizon. The view has only those through its cut.
-        return new Retention(Math.min(view.getLatestCut().getTs(), view.getGcHorizonTs()), view::isCollectionDropped);
+        return new Retention(
+                Math.min(view.getLatestCut().getTs(), view.getGcHorizonTs()),
+                id -> DroppedRows.canDiscardRows(view, id));
     }
 }

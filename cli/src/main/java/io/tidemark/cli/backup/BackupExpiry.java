@@ -1,0 +1,119 @@
+package io.tidemark.cli.backup;
+
+import com.google.common.collect.Maps;
+import io.tidemark.api.proto.Checkpoint;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.indexer.checkpoint.Checkpoints;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** Carries out {@code --keep} after a run has committed its backup. */
+public final class BackupExpiry {
+    private final BackupLocation location;
+    private final ObjectStore store;
+    private final StoredCheckpoint committed;
+    private final Set<String> damagedKeys;
+
+    public BackupExpiry(BackupLocation location, BackupCopier.Result result) {
+        this.location = location;
+        this.store = location.getStore();
+        this.committed = result.checkpoint();
+        this.damagedKeys = result.defectsByKey().keySet();
+    }
+
+    /**
+     * Deletes the checkpoints that are over {@code retention} older than the committed one, then the objects that no other
+     * names, and what interrupted runs have left. Returns the number of deleted checkpoints.
+     *
+     * @param sourceKeys the objects of the cluster's store, which a concurrent run may be uploading
+     */
+    public int deleteExpiredBackups(Duration retention, Set<String> sourceKeys) throws IOException {
+        long oldestRetainedTs = StoredCheckpoint.parseTs(committed.key()) - TimeUnit.MICROSECONDS.convert(retention);
+        List<String> keys = Checkpoints.listKeys(store);
+        Set<String> lastCompleteKeys = findLastCompleteBackups(keys);
+        List<String> expiredKeys = keys.stream()
+                .filter(key -> StoredCheckpoint.parseTs(key) < oldestRetainedTs && !lastCompleteKeys.contains(key))
+                .toList();
+        store.deleteObjects(expiredKeys);
+        deleteUnnamedObjects();
+        abortUploads(sourceKeys);
+        return expiredKeys.size();
+    }
+
+    /** For each collection that the committed backup lacks, returns the backups that had it, back to an intact one. */
+    private Set<String> findLastCompleteBackups(List<String> keys) {
+        List<Collection> lacking =
+                new ArrayList<>(new IncompleteCollections(committed.content(), damagedKeys).listCollections());
+        Set<String> neededKeys = new HashSet<>();
+        for (String key : keys.reversed()) {
+            if (lacking.isEmpty() || key.compareTo(committed.key()) >= 0) {
+                continue;
+            }
+            try {
+                if (StoredCheckpoint.readCheckpoint(store, key)
+                        .filter(older -> removeIntactCollections(older.content(), lacking))
+                        .isPresent()) {
+                    neededKeys.add(key);
+                }
+            } catch (IOException _) {
+                neededKeys.add(key);
+            }
+        }
+        return neededKeys;
+    }
+
+    /** Returns true if {@code older} was committed with all of one of {@code lacking}, or of its name's predecessor. */
+    private boolean removeIntactCollections(Checkpoint older, List<Collection> lacking) {
+        Map<Long, Collection> byId = new HashMap<>();
+        older.getCollectionsList().forEach(collection -> byId.put(collection.getId(), collection));
+        Map<String, Collection> byName = Maps.uniqueIndex(older.getCollectionsList(), Collection::getName);
+        IncompleteCollections omitted = new IncompleteCollections(older, Set.of());
+        IncompleteCollections damaged = new IncompleteCollections(older, damagedKeys);
+        Set<Collection> intact = new HashSet<>();
+        boolean isNeeded = false;
+        for (Collection collection : lacking) {
+            Collection earlier = byId.getOrDefault(collection.getId(), byName.get(collection.getName()));
+            if (earlier != null && !omitted.test(earlier)) {
+                isNeeded = true;
+                if (!damaged.test(earlier)) {
+                    intact.add(collection);
+                }
+            }
+        }
+        lacking.removeAll(intact);
+        return isNeeded;
+    }
+
+    private void deleteUnnamedObjects() throws IOException {
+        Set<String> keys = new HashSet<>(location.getDeletionCandidates());
+        // A concurrent run may have replaced this checkpoint since the listing.
+        committed.listObjects().forEach(object -> keys.remove(object.getKey()));
+        for (String key : Checkpoints.listKeys(store)) {
+            try {
+                StoredCheckpoint.readCheckpoint(store, key)
+                        .ifPresent(retained -> retained.listObjects().forEach(object -> keys.remove(object.getKey())));
+            } catch (IOException _) {
+                // It may name any object, and the run reports it.
+                return;
+            }
+        }
+        store.deleteObjects(List.copyOf(keys));
+    }
+
+    /** A concurrent run whose upload fails uses the complete object, or a checkpoint that is at least as new. */
+    private void abortUploads(Set<String> sourceKeys) throws IOException {
+        Set<String> completeKeys = new HashSet<>(store.listKeys(""));
+        completeKeys.removeAll(damagedKeys);
+        store.abortUploads(key -> Checkpoints.isKey(key)
+                ? key.compareTo(committed.key()) <= 0
+                : completeKeys.contains(key) || !sourceKeys.contains(key));
+    }
+}

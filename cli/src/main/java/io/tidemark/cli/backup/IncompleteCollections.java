@@ -1,0 +1,65 @@
+package io.tidemark.cli.backup;
+
+import io.tidemark.api.CollectionNames;
+import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.Partitioning;
+import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.proto.Checkpoint;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentDamage;
+import io.tidemark.index.stored.StoredTextComponent;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Matches the collections of a backup that {@code recover} cannot restore at its {@code snapshot_ts}. */
+final class IncompleteCollections implements Predicate<Collection> {
+    private final Checkpoint backup;
+    private final List<Integer> unflushedPartitions;
+    private final List<DamagedSegment> damagedSegments;
+
+    /** @param damagedKeys objects that count as lost, beside the backup's {@code omitted_keys} */
+    IncompleteCollections(Checkpoint backup, Set<String> damagedKeys) {
+        this.backup = backup;
+        Set<String> omittedKeys = Set.copyOf(backup.getOmittedKeysList());
+        unflushedPartitions = backup.getManifestsList().stream()
+                .filter(manifest -> manifest.getFlushedTs() < backup.getSnapshotTs())
+                .map(PartitionManifest::getPartition)
+                .toList();
+        damagedSegments = backup.getManifestsList().stream()
+                .flatMap(manifest -> manifest.getSegmentsList().stream()
+                        .map(segment -> new DamagedSegment(
+                                manifest.getPartition(), segment, SegmentDamage.getDefaultInstance())))
+                .filter(segment -> segment.affectsSnapshot(backup.getSnapshotTs())
+                        && Stream.of(SegmentObject.ROWS_EXTENSION, StoredTextComponent.INSTANCE.getFileExtension())
+                                .map(extension ->
+                                        SegmentObject.formatKey(segment.info().getName(), extension))
+                                .anyMatch(key -> omittedKeys.contains(key) || damagedKeys.contains(key)))
+                .toList();
+    }
+
+    @Override
+    public boolean test(Collection collection) {
+        return collection.getPublishedTs() > backup.getSnapshotTs()
+                || unflushedPartitions.stream().anyMatch(partition -> hasPartition(collection, partition))
+                || damagedSegments.stream()
+                        .anyMatch(segment ->
+                                hasPartition(collection, segment.partition()) && segment.mayHaveCollection(collection));
+    }
+
+    private boolean hasPartition(Collection collection, int partition) {
+        return Partitioning.hasPartition(collection, partition, backup.getManifestsCount());
+    }
+
+    List<Collection> listCollections() {
+        return backup.getCollectionsList().stream()
+                .filter(collection -> !CollectionNames.isHidden(collection.getName()) && test(collection))
+                .toList();
+    }
+
+    List<String> listNames() {
+        return listCollections().stream().map(Collection::getName).toList();
+    }
+}

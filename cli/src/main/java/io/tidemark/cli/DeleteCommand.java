@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import io.tidemark.api.Limits;
 import io.tidemark.client.BrokerOptions;
+import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.ConditionalDelete;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.Hit;
@@ -69,7 +70,8 @@ public final class DeleteCommand implements Callable<Integer> {
         PrintWriter output = spec.commandLine().getOut();
         try (TidemarkClient client = brokers.createInteractiveClient()) {
             // Without min_ts, a search may lack the writes of the last 2 s.
-            latestTs = client.getCollection(collection).snapshotTs();
+            CollectionInfo info = client.getCollection(collection);
+            latestTs = info.snapshotTs();
             if (isDryRun) {
                 SearchResponse response = client.search(
                         collection, search.withMinTs(latestTs).withLimit(1).withCount(true));
@@ -77,7 +79,7 @@ public final class DeleteCommand implements Callable<Integer> {
                 output.println(response.matchCount() + " documents match at snapshot_ts " + response.snapshotTs());
                 return 0;
             }
-            deleteMatches(client, search.withLimit(PAGE_SIZE));
+            deleteMatches(client, search.withLimit(PAGE_SIZE), info.identityTs());
         }
         output.println("Deleted " + deletedCount + " documents from " + collection + " through timestamp " + latestTs);
         if (keptCount > 0) {
@@ -87,12 +89,20 @@ public final class DeleteCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** A search that outlasts the snapshot retention starts again, without the documents that it has deleted. */
-    private void deleteMatches(TidemarkClient client, SearchRequest search) {
+    /** A search that outlasts the snapshot retention or a reindex starts again, without the documents that it has deleted. */
+    private void deleteMatches(TidemarkClient client, SearchRequest search, long identityTs) {
         while (true) {
             long previousDeletedCount = deletedCount;
             try {
+                boolean isFirstPage = true;
                 for (SearchResponse page : client.searchPages(collection, search.withMinTs(latestTs))) {
+                    // An identity never returns, so this covers the page, and a cursor keeps its collection.
+                    if (isFirstPage && client.getCollection(collection).identityTs() != identityTs) {
+                        throw new IllegalStateException("Collection '" + collection + "' was dropped or replaced after "
+                                + deletedCount + " deletes, and the new one is unchanged; check --filter against it,"
+                                + " and run the command again");
+                    }
+                    isFirstPage = false;
                     checkUnknownFields(page);
                     deleteHits(client, page.hits());
                 }

@@ -42,8 +42,11 @@ public record ReindexInput(TidemarkClient client, String collection, CollectionI
 
     @Override
     public void readRows(int inputIndex, Shuffle shuffle) throws IOException {
-        if (client.getCollection(collection).createdTs() != original.createdTs()) {
-            throw new IOException("Collection '" + collection + "' was dropped or replaced during the reindex");
+        // The copy has the settings of original, which would undo those of another reindex.
+        CollectionInfo current = client.getCollection(collection);
+        if (current.identityTs() != original.identityTs() || current.publishedTs() != original.publishedTs()) {
+            throw new IOException(
+                    "Collection '" + collection + "' was reindexed, dropped or replaced during the reindex");
         }
         Collection copy = shuffle.getCollection();
         ScanRequest request = ScanRequest.DEFAULT

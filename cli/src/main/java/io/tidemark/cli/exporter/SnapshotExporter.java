@@ -44,13 +44,23 @@ public final class SnapshotExporter {
             // Without the header, the output of an interrupted export would not show what it is.
             writer.flushLines();
             writePages(pin.getSnapshotTs(), writer);
-            if (client.getCollection(collection).createdTs() != info.createdTs()) {
-                throw new IllegalStateException("'" + collection + "' was dropped and created again during the export");
-            }
+            checkSettingsCurrent(info, pin.getSnapshotTs());
             writer.writeLines(
                     Stream.of(ExportLine.ofTrailer(new ExportLine.Trailer(documentCount.get(), deleteCount))));
             writer.flushLines();
             return pin.getSnapshotTs();
+        }
+    }
+
+    /** The header has the settings of {@code exported}, which were read before the snapshot was chosen. */
+    private void checkSettingsCurrent(CollectionInfo exported, long snapshotTs) {
+        CollectionInfo current = client.getCollection(collection);
+        if (current.identityTs() != exported.identityTs()) {
+            throw new IllegalStateException(
+                    "'" + collection + "' was replaced, or dropped and created again during the export");
+        }
+        if (current.publishedTs() != exported.publishedTs() && current.publishedTs() <= snapshotTs) {
+            throw new IllegalStateException("'" + collection + "' was reindexed as the export began; repeat it");
         }
     }
 

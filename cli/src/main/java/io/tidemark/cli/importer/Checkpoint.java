@@ -2,6 +2,7 @@ package io.tidemark.cli.importer;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import io.tidemark.cli.exporter.AtomicFile;
+import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The content of a checkpoint file: the rows that an import has committed to one collection.
  *
+ * @param identityTs 0 in a file of an older release, which has only {@code createdTs}
  * @param firstCommitTs at or below the commits of the rows before {@code position}; 0 in a file of an older release
  * @param lastCommitTs at or above the commits of the rows before {@code position}; 0 in a file of an older release
  * @param hasPendingWrites whether a write of the import may still commit. Release 0.4.0 stored a time, or 0 for false.
@@ -22,6 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 record Checkpoint(
         String collection,
         long createdTs,
+        long identityTs,
         InputPosition position,
         long firstCommitTs,
         long lastCommitTs,
@@ -34,6 +37,7 @@ record Checkpoint(
         try {
             JsonNode content = Json.MAPPER.readTree(file);
             if (content instanceof ObjectNode fields) {
+                fields.putIfAbsent("identity_ts", fields.numberNode(0));
                 fields.putIfAbsent("first_commit_ts", fields.numberNode(0));
                 fields.putIfAbsent("last_commit_ts", fields.numberNode(0));
             }
@@ -45,6 +49,12 @@ record Checkpoint(
             throw new ImportException(
                     file.toString(), "this is not a checkpoint file; pass another path to --checkpoint");
         }
+    }
+
+    boolean belongsTo(String name, CollectionInfo info) {
+        return collection.equals(name)
+                && createdTs == info.createdTs()
+                && (identityTs == 0 || identityTs == info.identityTs());
     }
 
     void writeFile(Path file) throws IOException {

@@ -1,6 +1,7 @@
 package io.tidemark.cli.importer;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.client.CollectionInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +32,7 @@ final class CheckpointedWriter implements AutoCloseable {
     CheckpointedWriter(
             Path file,
             String collection,
-            long createdTs,
+            CollectionInfo info,
             BatchWriter writer,
             LongSupplier latestTsReader,
             Consumer<String> messages) {
@@ -40,8 +41,9 @@ final class CheckpointedWriter implements AutoCloseable {
         this.latestTsReader = latestTsReader;
         this.messages = messages;
         start = Objects.requireNonNullElse(
-                Checkpoint.readFile(file), new Checkpoint(collection, createdTs, InputPosition.START, 0, 0, false));
-        if (!start.collection().equals(collection) || start.createdTs() != createdTs) {
+                Checkpoint.readFile(file),
+                new Checkpoint(collection, info.createdTs(), info.identityTs(), InputPosition.START, 0, 0, false));
+        if (!start.belongsTo(collection, info)) {
             throw createMismatch(
                     "it belongs to another collection, or to a dropped one named '" + start.collection() + "'");
         }
@@ -99,6 +101,7 @@ final class CheckpointedWriter implements AutoCloseable {
             new Checkpoint(
                             start.collection(),
                             start.createdTs(),
+                            start.identityTs(),
                             position,
                             writer.getFirstCommitTs(),
                             writer.getLastCommitTs(),

@@ -89,14 +89,14 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
         return true;
     }
 
-    /** Writes name only the collection, so those after a drop and a new creation succeed. */
+    /** Writes name only the collection, so those after a replacement, or a drop and a new creation, succeed. */
     private CollectionInfo getOpenedCollection() {
         CollectionInfo current = findCollection(client, options.collection());
         if (current == null
-                || current.createdTs() != Objects.requireNonNull(info).createdTs()) {
+                || current.identityTs() != Objects.requireNonNull(info).identityTs()) {
             throw new ImportException(
                     options.collection(),
-                    "the collection was dropped during the import, with the rows before that; import all rows again");
+                    "the collection was dropped during the import, or replaced, with the rows before that; import all rows again");
         }
         return current;
     }
@@ -107,7 +107,7 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
             checkpointedWriter = new CheckpointedWriter(
                     options.checkpointFile(),
                     options.collection(),
-                    opened.createdTs(),
+                    opened,
                     writer,
                     () -> getOpenedCollection().snapshotTs(),
                     messages);

@@ -94,7 +94,7 @@ class FencedWriterTest {
     void readsTheQuietTimeOfAnOldCheckpointAsPendingWrites(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("checkpoint");
         for (long quietEpochMs : new long[] {0, 1_799_318_400_000L}) {
-            new Checkpoint("c", 1, InputPosition.START, 0, 0, false).writeFile(file);
+            new Checkpoint("c", 1, 1, InputPosition.START, 0, 0, false).writeFile(file);
             Files.writeString(
                     file,
                     Files.readString(file)

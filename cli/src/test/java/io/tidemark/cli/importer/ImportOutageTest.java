@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.proto.Epoch;
 import io.tidemark.api.proto.EpochHistory;
+import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.Document;
 import io.tidemark.client.TidemarkClient;
@@ -31,8 +32,8 @@ class ImportOutageTest {
     /** Leaves the checkpoint, as an import that stops at a bad row does. */
     private void importRows(Path checkpointFile, int rowCount) {
         BatchWriter writer = collection.createWriter(1);
-        try (CheckpointedWriter checkpointed =
-                new CheckpointedWriter(checkpointFile, "c", 1, writer, collection::getLatestTs, _ -> {})) {
+        try (CheckpointedWriter checkpointed = new CheckpointedWriter(
+                checkpointFile, "c", new CollectionInfo(1, 0, 0), writer, collection::getLatestTs, _ -> {})) {
             for (int index = 0; index < rowCount; index++) {
                 checkpointed.addOperation(createRow(index));
             }
@@ -72,8 +73,8 @@ class ImportOutageTest {
     void lossBetweenCloseCommitsFailsTheImportAndItsResumption(@TempDir Path directory) {
         Path file = directory.resolve("checkpoint");
         BatchWriter writer = collection.createWriter(1);
-        try (CheckpointedWriter checkpointed =
-                new CheckpointedWriter(file, "c", 1, writer, collection::getLatestTs, _ -> {})) {
+        try (CheckpointedWriter checkpointed = new CheckpointedWriter(
+                file, "c", new CollectionInfo(1, 0, 0), writer, collection::getLatestTs, _ -> {})) {
             checkpointed.addOperation(createRow(0));
             writer.flushBatches();
             collection.acceptLossOfAllRows();

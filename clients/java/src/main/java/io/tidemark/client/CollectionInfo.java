@@ -8,10 +8,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A collection's settings, and its size at {@code snapshotTs}. {@code createdTs} tells apart collections of one name.
+ * A collection's settings, and its size at {@code snapshotTs}.
  *
  * @param publishedTs when the collection took its name by a replacement or a recovery, or 0
  * @param origin as passed to {@link TidemarkClient#createHiddenCollection}
+ * @param identityTs tells apart the collections of one name: a reindex keeps it, and a drop or a replacement changes it
  */
 public record CollectionInfo(
         int partitions,
@@ -24,10 +25,12 @@ public record CollectionInfo(
         @Nullable Map<String, Integer> textFields,
         long publishedTs,
         @Nullable String origin,
-        int analyzerRevision) {
+        int analyzerRevision,
+        long identityTs) {
     @JsonCreator
     public CollectionInfo {
         analyzer = Objects.requireNonNullElse(analyzer, Analyzer.STANDARD);
+        identityTs = identityTs == 0 ? Math.max(createdTs, publishedTs) : identityTs;
         analyzerRevision = Math.max(1, analyzerRevision);
         versionUnit = Objects.requireNonNullElse(versionUnit, VersionUnit.MILLISECONDS);
         textFields = textFields == null ? null : Collections.unmodifiableMap(new LinkedHashMap<>(textFields));
@@ -45,7 +48,8 @@ public record CollectionInfo(
                 null,
                 0,
                 null,
-                1);
+                1,
+                0);
     }
 
     public CollectionSettings toSettings() {

@@ -17,7 +17,6 @@ public final class HiddenCollection implements AutoCloseable {
     static final Duration TTL = Duration.ofMinutes(1);
 
     private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(5);
-    private static final int MAX_PUBLICATION_COUNT = 3;
 
     private final TidemarkClient client;
     private final String collection;
@@ -41,31 +40,20 @@ public final class HiddenCollection implements AutoCloseable {
 
     /** Returns {@code published_ts}. Fails with {@code collection_exists} if another collection has the name. */
     public long publish() {
-        return sendPublication(/* ifAbsent= */ true);
+        return publishIf(ReplaceCondition.ABSENT);
     }
 
     /** Returns {@code published_ts}, at which a collection that had the name is dropped. */
     public long publishOrReplace() {
-        return sendPublication(/* ifAbsent= */ false);
+        return publishIf(ReplaceCondition.NONE);
     }
 
-    /** A repeated request resolves an unknown outcome, because the broker recognizes a hidden source that it has published. */
-    private long sendPublication(boolean ifAbsent) {
-        TidemarkClientException unknownOutcome = null;
-        for (int count = 1; ; count++) {
-            try {
-                long publishedTs = client.publishCollection(collection, hiddenName, ifAbsent);
-                isPublished = true;
-                renewer.interrupt();
-                return publishedTs;
-            } catch (TidemarkClientException e) {
-                unknownOutcome = e.isOutcomeUnknown() ? e : unknownOutcome;
-                if (!e.isOutcomeUnknown() || count == MAX_PUBLICATION_COUNT) {
-                    // A transient refusal says nothing about an earlier request.
-                    throw unknownOutcome != null && e.getError().retryable() ? unknownOutcome : e;
-                }
-            }
-        }
+    /** Returns {@code published_ts}. Fails with {@code collection_exists} unless {@code condition} holds at that timestamp. */
+    public long publishIf(ReplaceCondition condition) {
+        long publishedTs = client.publishHiddenCollection(collection, hiddenName, condition);
+        isPublished = true;
+        renewer.interrupt();
+        return publishedTs;
     }
 
     private static void renewLease(TidemarkClient client, String hiddenName) {

@@ -32,6 +32,8 @@ public final class TidemarkClient implements AutoCloseable {
     private static final int DEFAULT_SCAN_TIMEOUT_MS = 10_000;
     private static final int OTHER_TIMEOUT_MS = 30_000;
 
+    private static final int MAX_PUBLICATION_COUNT = 3;
+
     private record PinRequest(
             long ttlMs, @Nullable Long snapshotTs, @Nullable Boolean holdChanges) {}
 
@@ -105,14 +107,32 @@ public final class TidemarkClient implements AutoCloseable {
      * that name. Like a write, it is not repeated when its outcome is unknown.
      */
     public long replaceCollection(String collection, String source) {
-        return publishCollection(collection, source, /* ifAbsent= */ false);
+        return replaceCollection(collection, source, ReplaceCondition.NONE);
     }
 
-    long publishCollection(String collection, String source, boolean ifAbsent) {
+    /** As {@link #replaceCollection}, but repeated after an unknown outcome: a broker recognizes a published hidden source. */
+    public long publishHiddenCollection(String collection, String hiddenName, ReplaceCondition condition) {
+        TidemarkClientException unknownOutcome = null;
+        for (int count = 1; ; count++) {
+            try {
+                return replaceCollection(collection, hiddenName, condition);
+            } catch (TidemarkClientException e) {
+                unknownOutcome = e.isOutcomeUnknown() ? e : unknownOutcome;
+                if (!e.isOutcomeUnknown() || count == MAX_PUBLICATION_COUNT) {
+                    // A transient refusal says nothing about an earlier request.
+                    throw unknownOutcome != null && e.getError().retryable() ? unknownOutcome : e;
+                }
+            }
+        }
+    }
+
+    /** Fails with {@code collection_exists} unless {@code condition} holds at the returned timestamp. */
+    public long replaceCollection(String collection, String source, ReplaceCondition condition) {
+        ObjectNode body = Json.MAPPER.valueToTree(condition);
         long publishedTs = writes.commitCollectionChange(
                 "POST",
                 formatPath(collection, "/replace"),
-                Map.of("source", source, "if_absent", ifAbsent),
+                body.put("source", source),
                 List.of(formatPath(collection, ""), formatPath(source, "")));
         if (readsOwnWrites) {
             commits.recordCommit(collection, publishedTs);

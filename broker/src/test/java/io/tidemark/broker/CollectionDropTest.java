@@ -90,7 +90,7 @@ class CollectionDropTest extends BrokerFixture {
     private Response dropWithoutReply(Runnable action) {
         controller.commandAction = () -> {
             action.run();
-            throw new TidemarkException(ErrorCode.UNAVAILABLE, "No reply");
+            throw new TidemarkException(ErrorCode.COMMIT_UNKNOWN, "No reply");
         };
         return sendRequest("DELETE", TICKETS, null);
     }

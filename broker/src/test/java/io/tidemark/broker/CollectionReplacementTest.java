@@ -117,7 +117,7 @@ class CollectionReplacementTest extends BrokerFixture {
     private Response replaceWithoutReply(Runnable action) {
         controller.commandAction = () -> {
             action.run();
-            throw new TidemarkException(ErrorCode.UNAVAILABLE, "No reply");
+            throw new TidemarkException(ErrorCode.COMMIT_UNKNOWN, "No reply");
         };
         return sendReplacement("tickets", "next");
     }

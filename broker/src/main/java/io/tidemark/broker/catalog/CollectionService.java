@@ -16,7 +16,6 @@ import io.tidemark.api.proto.RenewCollection;
 import io.tidemark.broker.admission.RollbackGate;
 import io.tidemark.query.Deadline;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -87,10 +86,10 @@ public final class CollectionService {
                         collections.get(limit - 1).getName());
     }
 
-    public Collection createCollection(CreateCollection settings, Deadline deadline) {
+    public Collection createCollection(CreateCollection settings, long clientDeadlineTs, Deadline deadline) {
         RollbackGate.checkView(controller.getView());
         Command command = Command.newBuilder().setCreateCollection(settings).build();
-        return Futures.awaitController(controller.submitCommand(command), deadline)
+        return Commands.commitCommand(controller, command, clientDeadlineTs, deadline)
                 .getCollection();
     }
 
@@ -100,7 +99,7 @@ public final class CollectionService {
         Command command = Command.newBuilder()
                 .setRenewCollection(RenewCollection.newBuilder().setName(name).setTtlMs(ttlMs))
                 .build();
-        return Futures.awaitController(controller.submitCommand(command), deadline)
+        return Commands.commitCommand(controller, command, Long.MAX_VALUE, deadline)
                 .getCollection();
     }
 
@@ -110,7 +109,7 @@ public final class CollectionService {
      */
     public Collection publishCollection(
             Collection source, String name, boolean dropsPredecessor, long clientDeadlineTs, Deadline deadline) {
-        long commitDeadlineTs = computeCommitDeadline("replacement", clientDeadlineTs, deadline);
+        long commitDeadlineTs = Commands.computeCommitDeadline(controller.getView(), clientDeadlineTs, deadline);
         Command command = Command.newBuilder()
                 .setPublishCollection(PublishCollection.newBuilder()
                         .setCollectionId(source.getId())
@@ -120,16 +119,12 @@ public final class CollectionService {
                         .setCommitDeadlineTs(commitDeadlineTs))
                 .build();
         try {
-            return Futures.awaitController(controller.submitCommand(command), deadline)
+            return Commands.submitCommand(controller, command, commitDeadlineTs, clientDeadlineTs, deadline)
                     .getCollection();
-        } catch (TidemarkException e) {
-            if (e.getCode() != ErrorCode.UNAVAILABLE) {
-                throw e;
-            }
+        } catch (CommitUnknownException _) {
             // The cut is read first, so that the view has every publication through it.
             if (controller.getView().getLatestCut().getTs() >= commitDeadlineTs && isCurrent(source)) {
-                checkClientDeadline(clientDeadlineTs);
-                throw e;
+                throw createLateFailure("replacement", clientDeadlineTs);
             }
             throw new CommitUnknownException(
                     "The controller did not confirm that '" + source.getName() + "' with created_ts "
@@ -150,25 +145,10 @@ public final class CollectionService {
                 : null;
     }
 
-    /** Throws {@code commit_deadline_passed} if the view has reached the {@code commit_deadline_ts} of a request. */
-    public void checkClientDeadline(long clientDeadlineTs) {
-        long latestTs = controller.getView().getLatestCut().getTs();
-        if (clientDeadlineTs <= latestTs) {
-            throw new TidemarkException(
-                    ErrorCode.COMMIT_DEADLINE_PASSED,
-                    "The request did not commit by its commit_deadline_ts " + clientDeadlineTs
-                            + "; send it again with one above the latest timestamp " + latestTs);
-        }
-    }
-
-    private long computeCommitDeadline(String operation, long clientDeadlineTs, Deadline deadline) {
-        long remainingMicros = TimeUnit.NANOSECONDS.toMicros(deadline.getRemainingNanos());
-        if (remainingMicros <= 0) {
-            throw new TidemarkException(
-                    ErrorCode.UNAVAILABLE,
-                    deadline.timeoutMs() + " ms passed before the " + operation + " was sent; retry it");
-        }
-        return Math.min(clientDeadlineTs, controller.getView().getLatestCut().getTs() + remainingMicros);
+    private TidemarkException createLateFailure(String operation, long clientDeadlineTs) {
+        Commands.checkClientDeadline(controller.getView(), clientDeadlineTs);
+        return new TidemarkException(
+                ErrorCode.UNAVAILABLE, "The controller did not commit the " + operation + " in time; retry it");
     }
 
     /**
@@ -177,7 +157,7 @@ public final class CollectionService {
      */
     public long dropCollection(Collection collection, long clientDeadlineTs, Deadline deadline) {
         ClusterView view = controller.getView();
-        long commitDeadlineTs = computeCommitDeadline("drop", clientDeadlineTs, deadline);
+        long commitDeadlineTs = Commands.computeCommitDeadline(view, clientDeadlineTs, deadline);
         Command command = Command.newBuilder()
                 .setDropCollection(DropCollection.newBuilder()
                         .setCollectionId(collection.getId())
@@ -185,12 +165,9 @@ public final class CollectionService {
                         .setCommitDeadlineTs(commitDeadlineTs))
                 .build();
         try {
-            return Futures.awaitController(controller.submitCommand(command), deadline)
+            return Commands.submitCommand(controller, command, commitDeadlineTs, clientDeadlineTs, deadline)
                     .getTs();
-        } catch (TidemarkException e) {
-            if (e.getCode() == ErrorCode.COLLECTION_NOT_FOUND) {
-                throw e;
-            }
+        } catch (CommitUnknownException _) {
             // Read first, so that the view has every drop through it.
             long latestTs = view.getLatestCut().getTs();
             long droppedTs = view.getDroppedTs(collection.getId());
@@ -198,8 +175,7 @@ public final class CollectionService {
                 return droppedTs;
             }
             if (latestTs >= commitDeadlineTs && !view.isCollectionDropped(collection.getId())) {
-                checkClientDeadline(clientDeadlineTs);
-                throw e;
+                throw createLateFailure("drop", clientDeadlineTs);
             }
             throw new CommitUnknownException(
                     "The controller did not confirm the drop of collection '" + collection.getName()

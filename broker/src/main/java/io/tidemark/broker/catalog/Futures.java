@@ -14,6 +14,10 @@ public final class Futures {
 
     /** Rethrows the future's refusal, and throws {@code unavailable} at the deadline. */
     public static <T> T awaitController(CompletableFuture<T> future, Deadline deadline) {
+        return awaitController(future, deadline, ErrorCode.UNAVAILABLE);
+    }
+
+    static <T> T awaitController(CompletableFuture<T> future, Deadline deadline, ErrorCode timeoutCode) {
         try {
             return future.get(deadline.getRemainingNanos(), TimeUnit.NANOSECONDS);
         } catch (ExecutionException e) {
@@ -23,10 +27,10 @@ public final class Futures {
             throw new IllegalStateException("A controller call failed", e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new TidemarkException(ErrorCode.UNAVAILABLE, "The broker is stopping; retry on another broker");
+            throw new TidemarkException(timeoutCode, "The broker is stopping; retry on another broker");
         } catch (TimeoutException e) {
             throw new TidemarkException(
-                    ErrorCode.UNAVAILABLE,
+                    timeoutCode,
                     "The controller did not answer within " + deadline.timeoutMs()
                             + " ms; retry, and check that a majority of the controller nodes is running");
         }

@@ -46,7 +46,7 @@ public final class PinService {
         while (true) {
             long pinnedTs = snapshotTs.orElseGet(() -> Futures.awaitController(controller.requestFreshCut(), deadline));
             try {
-                return renewPin(pinnedTs + idSuffix, ttlMs, deadline);
+                return renewPin(pinnedTs + idSuffix, ttlMs, Long.MAX_VALUE, deadline);
             } catch (TidemarkException failure) {
                 // A stall between the two calls can outlast a short snapshot_retention.
                 if (snapshotTs.isPresent() || failure.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
@@ -56,7 +56,7 @@ public final class PinService {
         }
     }
 
-    public Pin renewPin(String pinId, long ttlMs, Deadline deadline) {
+    public Pin renewPin(String pinId, long ttlMs, long clientDeadlineTs, Deadline deadline) {
         Matcher matcher = PIN_ID.matcher(pinId);
         if (!matcher.matches()) {
             throw new TidemarkException(
@@ -80,10 +80,8 @@ public final class PinService {
                 .setHoldsChanges(matcher.group(2) != null)
                 .setOwnerSuffix(Strings.nullToEmpty(matcher.group(4)))
                 .setTtlMs(ttlMs);
-        return Futures.awaitController(
-                        controller.submitCommand(
-                                Command.newBuilder().setSetPin(setPin).build()),
-                        deadline)
+        Command command = Command.newBuilder().setSetPin(setPin).build();
+        return Commands.commitCommand(controller, command, clientDeadlineTs, deadline)
                 .getPin();
     }
 
@@ -94,8 +92,8 @@ public final class PinService {
                 .substring(0, CLUSTER_TAG_LENGTH);
     }
 
-    public void releasePin(String pinId, Deadline deadline) {
-        renewPin(pinId, 0, deadline);
+    public void releasePin(String pinId, long clientDeadlineTs, Deadline deadline) {
+        renewPin(pinId, 0, clientDeadlineTs, deadline);
     }
 
     public List<Pin> listPins(Deadline deadline) {

@@ -63,11 +63,17 @@ final class BatchRunner {
     }
 
     /** {@code bodyMemory} holds {@code items}, which must be mutable. */
-    void runBatch(List<Item> items, Reservation bodyMemory, ApiKey key, long arrivalNanos, ResponseStream output)
+    void runBatch(
+            List<Item> items,
+            Reservation bodyMemory,
+            ApiKey key,
+            long arrivalNanos,
+            DelayGuard delayGuard,
+            ResponseStream output)
             throws IOException {
         bodyMemory.reserveBytes(ITEM_BYTES * items.size());
         BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>();
-        @Nullable BatchShare[] shares = startRequests(items, bodyMemory, key, arrivalNanos, outcomes);
+        @Nullable BatchShare[] shares = startRequests(items, bodyMemory, key, arrivalNanos, delayGuard, outcomes);
         int pendingCount = items.size();
         try {
             output.setContentType("application/x-ndjson");
@@ -118,7 +124,12 @@ final class BatchRunner {
 
     /** Returns the share of each item, or null if it was refused. */
     private @Nullable BatchShare[] startRequests(
-            List<Item> items, Reservation bodyMemory, ApiKey key, long arrivalNanos, BlockingQueue<Outcome> outcomes) {
+            List<Item> items,
+            Reservation bodyMemory,
+            ApiKey key,
+            long arrivalNanos,
+            DelayGuard delayGuard,
+            BlockingQueue<Outcome> outcomes) {
         Map<String, List<AdmittedRequest>> requestsByCollection = new LinkedHashMap<>();
         for (int index = 0; index < items.size(); index++) {
             AdmittedRequest request = admitRequest(index, items.get(index), key, outcomes);
@@ -135,7 +146,7 @@ final class BatchRunner {
             if (share.tryTransferBodies()) {
                 for (AdmittedRequest request : requests) {
                     shares[request.index()] = share;
-                    Thread.startVirtualThread(() -> outcomes.add(runRequest(request, key, arrivalNanos)));
+                    Thread.startVirtualThread(() -> outcomes.add(runRequest(request, key, arrivalNanos, delayGuard)));
                 }
                 return;
             }
@@ -207,14 +218,20 @@ final class BatchRunner {
         }
     }
 
-    private Outcome runRequest(AdmittedRequest request, ApiKey key, long arrivalNanos) {
+    private Outcome runRequest(AdmittedRequest request, ApiKey key, long arrivalNanos, DelayGuard delayGuard) {
         Reservation memory = memoryBudget.openReservation();
         try {
             memory.setCollectionName(request.collectionName());
             JsonBody body = request.route()
                     .handler()
                     .apply(new Exchange(
-                            Map.of(), request.item()::body, request.collectionName(), key, arrivalNanos, memory));
+                            Map.of(),
+                            request.item()::body,
+                            request.collectionName(),
+                            key,
+                            arrivalNanos,
+                            delayGuard,
+                            memory));
             request.timedRoute().timer().record(System.nanoTime() - arrivalNanos, TimeUnit.NANOSECONDS);
             return new Outcome(request.index(), 200, body, memory);
         } catch (RuntimeException | Error e) {

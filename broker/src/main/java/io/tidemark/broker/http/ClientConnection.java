@@ -1,5 +1,6 @@
 package io.tidemark.broker.http;
 
+import com.google.common.base.Suppliers;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelFuture;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
@@ -17,6 +18,8 @@ import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpUtil;
 import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpVersion;
 import io.tidemark.node.NetworkLoop;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +65,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     // Confined to the event loop.
     private @Nullable HttpRequest unstartedHead;
+    private @Nullable CompletableFuture<Boolean> probeResult;
     private boolean isLastRequest;
     private boolean isInputEnded;
 
@@ -136,16 +140,44 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             unstartedHead = null;
             long arrivalNanos = System.nanoTime();
             loop.addRequestCount(1);
-            Thread.startVirtualThread(() -> runRequest(head, current, arrivalNanos));
+            DelayGuard guard = dispatcher.getPauses().createGuard(Suppliers.memoize(this::isClientWaiting)::get);
+            Thread.startVirtualThread(() -> runRequest(head, current, arrivalNanos, guard));
         }
         advanceRequest();
     }
 
-    private void runRequest(HttpRequest head, RequestBody requestBody, long arrivalNanos) {
+    /** Waits for one more poll of the socket, because the read that completes a request does not see an end of stream behind it. */
+    private boolean isClientWaiting() {
+        Executor afterNextPoll = task -> loop.execute(() -> {
+            channel.read();
+            var _ = loop.schedule(task, 0, TimeUnit.NANOSECONDS);
+        });
+        return CompletableFuture.supplyAsync(this::probeClient, afterNextPoll)
+                .thenCompose(result -> result)
+                .join();
+    }
+
+    /** One probe serves all pipelined requests, because each response tests the connection again. */
+    private CompletableFuture<Boolean> probeClient() {
+        if (!isInputEnded || !channel.isActive()) {
+            return CompletableFuture.completedFuture(channel.isActive());
+        }
+        if (probeResult == null) {
+            if (isWriting || responseBytes.get() > 0) {
+                return CompletableFuture.completedFuture(false);
+            }
+            probeResult = new CompletableFuture<>();
+            channel.pipeline()
+                    .addAfter(channel.pipeline().context(decoder).name(), null, new DisconnectionProbe(probeResult));
+        }
+        return probeResult;
+    }
+
+    private void runRequest(HttpRequest head, RequestBody requestBody, long arrivalNanos, DelayGuard guard) {
         Runnable lastStep = this::abortConnection;
         try {
             ResponseStream response = new ResponseStream(this);
-            dispatcher.dispatchRequest(head, requestBody, response, arrivalNanos);
+            dispatcher.dispatchRequest(head, requestBody, response, arrivalNanos, guard);
             HttpContent lastPart = response.takeLastPart();
             lastStep = () -> finishResponse(lastPart, response.closesConnection());
         } catch (IOException _) {

@@ -9,6 +9,7 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.cluster.RunningTime;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.GroupStatus;
 import io.tidemark.api.proto.IndexMemoryReport;
@@ -80,11 +81,12 @@ final class ClusterMetrics {
         addStorage(samples, new StorageStatus(status));
         samples.addValue("tidemark.pins", status.getPinsCount());
         samples.addValue("tidemark.erasure.overdue", status.hasOverdueErasure() ? 1 : 0);
+        RunningTime time = RunningTime.fromView(view);
         samples.addValue(
                 "tidemark.backup.age.seconds",
                 status.getLastBackupTs() == 0
                         ? Double.POSITIVE_INFINITY
-                        : (status.getLatestTs() - status.getLastBackupTs()) / 1e6);
+                        : time.computeAgeMicros(status.getLastBackupTs(), status.getLatestTs()) / 1e6);
         samples.addValue("tidemark.indexing.paused", view.isIndexingPaused() ? 1 : 0);
         samples.addValue("tidemark.under.replicated.partitions", summary.countUnderReplicatedPartitions());
         RaftGroupsResponse groups = new RaftGroupsResponse(status);
@@ -100,7 +102,8 @@ final class ClusterMetrics {
         }
         addDamage(samples, view);
         // The horizon of a new cluster is 0.
-        long horizonAgeMicros = view.getGcHorizonTs() == 0 ? 0 : status.getLatestTs() - view.getGcHorizonTs();
+        long horizonAgeMicros =
+                view.getGcHorizonTs() == 0 ? 0 : time.computeAgeMicros(view.getGcHorizonTs(), status.getLatestTs());
         samples.addValue("tidemark.gc.horizon.age.seconds", TimeUnit.MICROSECONDS.toSeconds(horizonAgeMicros));
         for (int partition = 0; partition < view.getPartitionCount(); partition++) {
             samples.addValue(

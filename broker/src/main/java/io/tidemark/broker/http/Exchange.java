@@ -6,6 +6,7 @@ import io.tidemark.api.CollectionNames;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
+import io.tidemark.broker.json.JsonInput;
 import io.tidemark.query.Deadline;
 import io.tidemark.security.ApiKey;
 import java.util.HexFormat;
@@ -27,7 +28,11 @@ public record Exchange(
         String pathParameter,
         ApiKey key,
         long arrivalNanos,
+        DelayGuard delayGuard,
         Reservation memory) {
+    /** The query parameters of a route whose request could undo a later one. */
+    public static final List<String> DEADLINE_PARAMETERS = List.of("commit_deadline_ts");
+
     private static final int CONTROLLER_TIMEOUT_MS = 5_000;
     private static final int MAX_QUOTED_NAME_LENGTH = 256;
     private static final Pattern COLLECTION_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
@@ -67,6 +72,19 @@ public record Exchange(
         return createDeadline(CONTROLLER_TIMEOUT_MS);
     }
 
+    /** As {@link #createDefaultDeadline}, for a request that changes the cluster. Call it after {@link #readBody}. */
+    public Deadline createChangeDeadline() {
+        return getCommitDeadlineTs() == Long.MAX_VALUE
+                ? delayGuard.limitDeadline(createDefaultDeadline())
+                : createDefaultDeadline();
+    }
+
+    /** Returns the query parameter {@code commit_deadline_ts}, or {@link Long#MAX_VALUE}. */
+    public long getCommitDeadlineTs() {
+        return getIntegerParameter("commit_deadline_ts", 0, JsonInput.MAX_TIMESTAMP)
+                .orElse(Long.MAX_VALUE);
+    }
+
     public OptionalLong getIntegerParameter(String name, long minimum, long maximum) {
         List<String> values = queryParameters.get(name);
         if (values == null) {
@@ -96,7 +114,7 @@ public record Exchange(
     }
 
     public Exchange withBodySource(Supplier<byte[]> source) {
-        return new Exchange(queryParameters, source, pathParameter, key, arrivalNanos, memory);
+        return new Exchange(queryParameters, source, pathParameter, key, arrivalNanos, delayGuard, memory);
     }
 
     public byte[] readBody() {

@@ -104,6 +104,8 @@ public final class HttpServer implements AutoCloseable {
         long intervalMs = ConnectionMonitor.CHECK_INTERVAL_MS;
         var _ = acceptor.scheduleWithFixedDelay(
                 monitor::checkConnections, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+        var _ = acceptor.scheduleWithFixedDelay(
+                dispatcher.getPauses()::recordTick, 0, intervalMs, TimeUnit.MILLISECONDS);
     }
 
     /** Serves HTTPS if there are {@code credentials}. */

@@ -1,5 +1,6 @@
 package io.tidemark.broker.http;
 
+import com.google.common.base.Ticker;
 import com.google.common.io.CountingOutputStream;
 import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpMethod;
 import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpRequest;
@@ -18,6 +19,7 @@ import io.tidemark.security.ApiKey;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +48,7 @@ final class RequestDispatcher {
     private final SharedQuota requestPermits;
 
     private final BrokerMetrics metrics;
+    private final PauseDetector pauses = new PauseDetector(Ticker.systemTicker(), InstantSource.system());
     private volatile boolean isDraining;
     private volatile boolean isRefusing;
 
@@ -92,12 +95,21 @@ final class RequestDispatcher {
         isDraining = true;
     }
 
+    PauseDetector getPauses() {
+        return pauses;
+    }
+
     boolean isDraining() {
         return isDraining;
     }
 
     /** Writes the response to {@code response}. Throws if the connection must close without a complete one. */
-    void dispatchRequest(HttpRequest request, RequestBody requestBody, ResponseStream response, long arrivalNanos)
+    void dispatchRequest(
+            HttpRequest request,
+            RequestBody requestBody,
+            ResponseStream response,
+            long arrivalNanos,
+            DelayGuard delayGuard)
             throws IOException {
         String operation = UNROUTED_OPERATION;
         if (request.method().equals(HttpMethod.HEAD)) {
@@ -138,7 +150,7 @@ final class RequestDispatcher {
                 switch (timedRoute.endpoint()) {
                     case BatchRoute _ -> {
                         List<BatchParser.Item> items = BatchParser.parseBatch(readBody(body));
-                        batchRunner.runBatch(items, memory, key, arrivalNanos, response);
+                        batchRunner.runBatch(items, memory, key, arrivalNanos, delayGuard, response);
                     }
                     case JsonRoute route -> {
                         checkParameters(target, route);
@@ -148,6 +160,7 @@ final class RequestDispatcher {
                                 match.parameter(),
                                 key,
                                 arrivalNanos,
+                                delayGuard,
                                 memory);
                         writeJson(response, runHandler(route, exchange));
                     }

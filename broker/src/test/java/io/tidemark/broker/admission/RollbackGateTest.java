@@ -31,7 +31,7 @@ class RollbackGateTest {
                 () -> collections.getCurrentCollection("tickets", deadline),
                 () -> collections.listCollections("", 1, _ -> true, deadline),
                 () -> collections.createCollection(
-                        CreateCollection.newBuilder().setName("new").build(), deadline))) {
+                        CreateCollection.newBuilder().setName("new").build(), Long.MAX_VALUE, deadline))) {
             assertThatThrownBy(call)
                     .hasMessageContainingAll("reader-7", "All controllers are lost")
                     .isInstanceOfSatisfying(

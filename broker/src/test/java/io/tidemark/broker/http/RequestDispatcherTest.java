@@ -36,6 +36,7 @@ class RequestDispatcherTest {
                                 "",
                                 Authenticator.ANONYMOUS_KEY,
                                 System.nanoTime(),
+                                new DelayGuard(() -> 0, () -> true),
                                 budget.openReservation())));
     }
 }

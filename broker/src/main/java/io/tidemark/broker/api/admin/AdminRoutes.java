@@ -3,6 +3,7 @@ package io.tidemark.broker.api.admin;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
+import io.tidemark.broker.catalog.Commands;
 import io.tidemark.broker.catalog.Futures;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
@@ -20,7 +21,12 @@ public record AdminRoutes(ControllerClient controller, ReaderPool readers, Runna
                 new JsonRoute(Method.GET, "/healthz", "healthz", exchange -> describeProbe("alive")),
                 new JsonRoute(Method.GET, "/readyz", "readyz", exchange -> checkReady()),
                 new JsonRoute(Method.GET, "/v1/status", "status", this::getStatus),
-                new JsonRoute(Method.POST, "/v1/admin/indexing", "set_indexing", this::setIndexing)));
+                new JsonRoute(
+                        Method.POST,
+                        "/v1/admin/indexing",
+                        "set_indexing",
+                        Exchange.DEADLINE_PARAMETERS,
+                        this::setIndexing)));
         routes.addAll(new BackupRoutes(controller).listRoutes());
         routes.addAll(new LoadRoutes(controller).listRoutes());
         routes.addAll(new TopologyRoutes(controller).listRoutes());
@@ -46,7 +52,7 @@ public record AdminRoutes(ControllerClient controller, ReaderPool readers, Runna
     private JsonBody setIndexing(Exchange exchange) {
         boolean isPaused = AdminParser.parseIndexingPaused(exchange.readBody());
         Command command = Command.newBuilder().setSetIndexingPaused(isPaused).build();
-        Futures.awaitController(controller.submitCommand(command), exchange.createDefaultDeadline());
+        Commands.commitCommand(controller, command, exchange.getCommitDeadlineTs(), exchange.createChangeDeadline());
         return json -> json.writeBooleanProperty("paused", isPaused);
     }
 }

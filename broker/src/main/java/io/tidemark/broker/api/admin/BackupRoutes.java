@@ -2,7 +2,7 @@ package io.tidemark.broker.api.admin;
 
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.Command;
-import io.tidemark.broker.catalog.Futures;
+import io.tidemark.broker.catalog.Commands;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
 import io.tidemark.broker.http.Method;
@@ -26,7 +26,8 @@ record BackupRoutes(ControllerClient controller) {
             }
             return Command.newBuilder().setRequestFlush(true).build();
         });
-        long flushTs = Futures.awaitController(controller.submitCommand(command), exchange.createDefaultDeadline())
+        long flushTs = Commands.commitCommand(
+                        controller, command, exchange.getCommitDeadlineTs(), exchange.createChangeDeadline())
                 .getTs();
         return json -> json.writeNumberProperty("flush_ts", flushTs);
     }
@@ -44,7 +45,7 @@ record BackupRoutes(ControllerClient controller) {
                     () -> JsonInput.createFailure("'snapshot_ts' is required; pass that of the finished backup"));
         });
         Command command = Command.newBuilder().setReportBackup(snapshotTs).build();
-        Futures.awaitController(controller.submitCommand(command), exchange.createDefaultDeadline());
+        Commands.commitCommand(controller, command, exchange.getCommitDeadlineTs(), exchange.createChangeDeadline());
         return json -> json.writeNumberProperty("snapshot_ts", snapshotTs);
     }
 }

@@ -6,11 +6,11 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.broker.catalog.CollectionService;
+import io.tidemark.broker.catalog.Commands;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
 import io.tidemark.broker.http.Method;
 import io.tidemark.broker.json.JsonBody;
-import io.tidemark.broker.json.JsonInput;
 import io.tidemark.broker.json.Responses;
 import io.tidemark.broker.search.DocumentService;
 import io.tidemark.broker.snapshot.SnapshotRequest;
@@ -33,10 +33,11 @@ public record CollectionRoutes(ClusterView view, CollectionService collections, 
                         "list_collections",
                         List.of("after", "limit"),
                         this::listCollections),
-                new JsonRoute(Method.PUT, path, "create_collection", this::createCollection),
+                new JsonRoute(
+                        Method.PUT, path, "create_collection", Exchange.DEADLINE_PARAMETERS, this::createCollection),
                 new JsonRoute(Method.GET, path, "get_collection", this::getCollection),
                 new JsonRoute(
-                        Method.DELETE, path, "drop_collection", List.of("commit_deadline_ts"), this::dropCollection));
+                        Method.DELETE, path, "drop_collection", Exchange.DEADLINE_PARAMETERS, this::dropCollection));
     }
 
     private JsonBody listCollections(Exchange exchange) {
@@ -52,7 +53,8 @@ public record CollectionRoutes(ClusterView view, CollectionService collections, 
         String name = Exchange.checkCollectionName(exchange.pathParameter());
         CreateCollection settings =
                 AdminParser.parseCollectionSettings(name, exchange.readBody(), view.getPartitionCount());
-        return Responses.describeCollection(collections.createCollection(settings, exchange.createDefaultDeadline()));
+        return Responses.describeCollection(collections.createCollection(
+                settings, exchange.getCommitDeadlineTs(), exchange.createChangeDeadline()));
     }
 
     /** Counts at a fresh cut, so that the result reflects every acknowledged write, creation and drop. */
@@ -65,9 +67,9 @@ public record CollectionRoutes(ClusterView view, CollectionService collections, 
 
     private JsonBody dropCollection(Exchange exchange) {
         String name = exchange.getCollectionName();
-        Deadline deadline = exchange.createDefaultDeadline();
-        long commitDeadlineTs = getCommitDeadline(exchange);
-        collections.checkClientDeadline(commitDeadlineTs);
+        Deadline deadline = exchange.createChangeDeadline();
+        long commitDeadlineTs = exchange.getCommitDeadlineTs();
+        Commands.checkClientDeadline(view, commitDeadlineTs);
         while (true) {
             Collection collection = collections.getCurrentCollection(name, deadline);
             JsonBody description = describeBeforeDrop(collection);
@@ -84,11 +86,6 @@ public record CollectionRoutes(ClusterView view, CollectionService collections, 
                 }
             }
         }
-    }
-
-    static long getCommitDeadline(Exchange exchange) {
-        return exchange.getIntegerParameter("commit_deadline_ts", 0, JsonInput.MAX_TIMESTAMP)
-                .orElse(Long.MAX_VALUE);
     }
 
     private JsonBody describeBeforeDrop(Collection collection) {

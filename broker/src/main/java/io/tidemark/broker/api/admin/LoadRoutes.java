@@ -16,6 +16,7 @@ import io.tidemark.api.proto.LoadStatus;
 import io.tidemark.api.proto.UpdateLoad;
 import io.tidemark.broker.admission.RollbackGate;
 import io.tidemark.broker.catalog.CollectionService;
+import io.tidemark.broker.catalog.Commands;
 import io.tidemark.broker.catalog.Futures;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
@@ -39,7 +40,7 @@ record LoadRoutes(ControllerClient controller) {
     private JsonBody handleRequest(Exchange exchange) {
         Function<Deadline, LoadStatus.Builder> action = JsonInput.parseBody(exchange.readBody(), this::readAction);
         RollbackGate.checkView(controller.getView());
-        LoadStatus.Builder status = action.apply(exchange.createDefaultDeadline());
+        LoadStatus.Builder status = action.apply(exchange.createChangeDeadline());
         status.setObjectStoreLocation(controller.getView().getObjectStore().getLocation())
                 .setClusterPartitionCount(controller.getView().getPartitionCount());
         return json -> json.writeStringProperty(
@@ -62,13 +63,13 @@ record LoadRoutes(ControllerClient controller) {
                     "Collection '" + name
                             + "' exists; pass --replace to discard its documents, or add rows with `import`");
         }
-        return LoadStatus.newBuilder().setCollection(collections.createCollection(command, deadline));
+        return LoadStatus.newBuilder().setCollection(collections.createCollection(command, Long.MAX_VALUE, deadline));
     }
 
     private LoadStatus.Builder updateLoad(UpdateLoad update, Deadline deadline) {
         Command command = Command.newBuilder().setUpdateLoad(update).build();
         LoadStatus.Builder status =
-                Futures.awaitController(controller.submitCommand(command), deadline).getLoadStatus().toBuilder();
+                Commands.commitCommand(controller, command, Long.MAX_VALUE, deadline).getLoadStatus().toBuilder();
         if (status.getPhase() == LoadPhase.LOAD_PUBLISHING && status.getOwnedIndexesCount() > 0) {
             long loadedTs = status.getCollection().getLoadedTs();
             Futures.awaitController(controller.getStatus(), deadline).getNodesList().stream()

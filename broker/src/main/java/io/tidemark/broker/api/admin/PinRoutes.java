@@ -20,8 +20,9 @@ public record PinRoutes(PinService pins) {
         return List.of(
                 new JsonRoute(Method.GET, "/v1/pins", "list_pins", this::listPins),
                 new JsonRoute(Method.POST, "/v1/pins", "create_pin", this::createPin),
-                new JsonRoute(Method.PUT, "/v1/pins/*", "renew_pin", this::renewPin),
-                new JsonRoute(Method.DELETE, "/v1/pins/*", "release_pin", this::releasePin));
+                new JsonRoute(Method.PUT, "/v1/pins/*", "renew_pin", Exchange.DEADLINE_PARAMETERS, this::renewPin),
+                new JsonRoute(
+                        Method.DELETE, "/v1/pins/*", "release_pin", Exchange.DEADLINE_PARAMETERS, this::releasePin));
     }
 
     private JsonBody listPins(Exchange exchange) {
@@ -38,18 +39,19 @@ public record PinRoutes(PinService pins) {
                 request.ttlMs(),
                 request.holdsChanges().orElse(false),
                 getOwnerSuffix(exchange.key()),
-                exchange.createDefaultDeadline()));
+                exchange.createChangeDeadline()));
     }
 
     private JsonBody renewPin(Exchange exchange) {
         String pinId = getOwnedPinId(exchange);
         long ttlMs = AdminParser.parsePinRenewal(exchange.readBody());
-        return Responses.describePin(pins.renewPin(pinId, ttlMs, exchange.createDefaultDeadline()));
+        return Responses.describePin(
+                pins.renewPin(pinId, ttlMs, exchange.getCommitDeadlineTs(), exchange.createChangeDeadline()));
     }
 
     private JsonBody releasePin(Exchange exchange) {
         String pinId = getOwnedPinId(exchange);
-        pins.releasePin(pinId, exchange.createDefaultDeadline());
+        pins.releasePin(pinId, exchange.getCommitDeadlineTs(), exchange.createChangeDeadline());
         return json -> json.writeStringProperty("pin_id", pinId);
     }
 

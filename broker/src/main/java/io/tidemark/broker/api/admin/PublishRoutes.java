@@ -7,6 +7,7 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.broker.catalog.CollectionService;
+import io.tidemark.broker.catalog.Commands;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
 import io.tidemark.broker.http.Method;
@@ -27,7 +28,7 @@ public record PublishRoutes(ClusterView view, CollectionService collections, Rea
                         Method.POST,
                         path + "/replace",
                         "replace_collection",
-                        List.of("commit_deadline_ts"),
+                        Exchange.DEADLINE_PARAMETERS,
                         this::replaceCollection));
     }
 
@@ -35,24 +36,25 @@ public record PublishRoutes(ClusterView view, CollectionService collections, Rea
         String name = CollectionNames.createHiddenName(Exchange.checkCollectionName(exchange.pathParameter()));
         CreateCollection command =
                 PublishParser.parseHiddenCollection(name, exchange.readBody(), view.getPartitionCount());
-        return Responses.describeCollection(collections.createCollection(command, exchange.createDefaultDeadline()));
+        return Responses.describeCollection(
+                collections.createCollection(command, Long.MAX_VALUE, exchange.createChangeDeadline()));
     }
 
     private JsonBody renewHiddenCollection(Exchange exchange) {
         String name = exchange.getCollectionName();
         long ttlMs = PublishParser.parseRenewal(exchange.readBody());
-        return Responses.describeCollection(collections.renewCollection(name, ttlMs, exchange.createDefaultDeadline()));
+        return Responses.describeCollection(collections.renewCollection(name, ttlMs, exchange.createChangeDeadline()));
     }
 
     private JsonBody replaceCollection(Exchange exchange) {
+        long commitDeadlineTs = exchange.getCommitDeadlineTs();
+        // This comes first, because clients read the cluster's timestamp with deadline 0, any name and no source.
+        Commands.checkClientDeadline(view, commitDeadlineTs);
         String name = Exchange.checkCollectionName(exchange.pathParameter());
-        long commitDeadlineTs = CollectionRoutes.getCommitDeadline(exchange);
-        // This precedes the parser, because clients read the cluster's timestamp with deadline 0 and no source.
-        collections.checkClientDeadline(commitDeadlineTs);
         PublishParser.Replacement request = PublishParser.parseReplacement(exchange.readBody());
         String sourceName = Exchange.checkHiddenOrVisibleName(request.sourceName());
         exchange.checkCollectionAccess(sourceName);
-        Deadline deadline = exchange.createDefaultDeadline();
+        Deadline deadline = exchange.createChangeDeadline();
         try {
             Collection source = collections.getCurrentCollection(sourceName, deadline);
             // Otherwise the searches of the name would wait for the readers to index the source's last writes.

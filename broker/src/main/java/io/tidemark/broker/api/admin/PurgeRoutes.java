@@ -7,6 +7,7 @@ import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.ErasureStatus;
+import io.tidemark.broker.catalog.Commands;
 import io.tidemark.broker.catalog.Futures;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
@@ -25,10 +26,9 @@ record PurgeRoutes(ControllerClient controller) {
 
     private JsonBody startPurge(Exchange exchange) {
         String name = Exchange.checkCollectionName(AdminParser.parsePurge(exchange.readBody()));
-        CommandResult result = Futures.awaitController(
-                controller.submitCommand(
-                        Command.newBuilder().setStartPurge(name).build()),
-                exchange.createDefaultDeadline());
+        Command command = Command.newBuilder().setStartPurge(name).build();
+        CommandResult result = Commands.commitCommand(
+                controller, command, exchange.getCommitDeadlineTs(), exchange.createChangeDeadline());
         return json -> {
             json.writeNumberProperty("purge_ts", result.getTs());
             json.writeBooleanProperty("collection_known", result.hasCollection());

@@ -1,5 +1,6 @@
 package io.tidemark.broker.api.admin;
 
+import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ControllerClient;
@@ -7,6 +8,7 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ChangeTopology;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
+import io.tidemark.broker.catalog.Commands;
 import io.tidemark.broker.catalog.Futures;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
@@ -26,11 +28,32 @@ record TopologyRoutes(ControllerClient controller) {
 
     List<JsonRoute> listRoutes() {
         return List.of(
-                new JsonRoute(Method.POST, "/v1/admin/drain", "drain_node", this::drainNode),
-                new JsonRoute(Method.POST, "/v1/admin/replicas", "set_replicas", this::setReplicaCounts),
-                new JsonRoute(Method.POST, "/v1/admin/replace-member", "replace_member", this::replaceMember),
-                new JsonRoute(Method.POST, "/v1/admin/partitions", "set_partitions", this::setPartitionCount),
-                new JsonRoute(Method.POST, "/v1/admin/log-shards", "set_log_shards", this::setLogShardCount));
+                new JsonRoute(
+                        Method.POST, "/v1/admin/drain", "drain_node", Exchange.DEADLINE_PARAMETERS, this::drainNode),
+                new JsonRoute(
+                        Method.POST,
+                        "/v1/admin/replicas",
+                        "set_replicas",
+                        Exchange.DEADLINE_PARAMETERS,
+                        this::setReplicaCounts),
+                new JsonRoute(
+                        Method.POST,
+                        "/v1/admin/replace-member",
+                        "replace_member",
+                        Exchange.DEADLINE_PARAMETERS,
+                        this::replaceMember),
+                new JsonRoute(
+                        Method.POST,
+                        "/v1/admin/partitions",
+                        "set_partitions",
+                        Exchange.DEADLINE_PARAMETERS,
+                        this::setPartitionCount),
+                new JsonRoute(
+                        Method.POST,
+                        "/v1/admin/log-shards",
+                        "set_log_shards",
+                        Exchange.DEADLINE_PARAMETERS,
+                        this::setLogShardCount));
     }
 
     private JsonBody drainNode(Exchange exchange) {
@@ -55,8 +78,7 @@ record TopologyRoutes(ControllerClient controller) {
     }
 
     private JsonBody setReplicaCounts(Exchange exchange) {
-        submitChange(TopologyParser.parseReplicaCounts(exchange.readBody()), exchange);
-        ClusterStatus status = getStatus(exchange);
+        ClusterStatus status = getStatusAfterChange(TopologyParser.parseReplicaCounts(exchange.readBody()), exchange);
         return json -> {
             json.writeNumberProperty("keyword", status.getTopology().getKeywordReplicaCount());
             json.writeNumberProperty("vector", status.getTopology().getVectorReplicaCount());
@@ -77,18 +99,30 @@ record TopologyRoutes(ControllerClient controller) {
 
     private JsonBody replaceMember(Exchange exchange) {
         ChangeTopology change = TopologyParser.parseReplacement(exchange.readBody());
-        submitChange(change, exchange);
-        return new RaftGroupsResponse(getStatus(exchange)).describeReplacement(change.getReplaceMember());
+        return new RaftGroupsResponse(getStatusAfterChange(change, exchange))
+                .describeReplacement(change.getReplaceMember());
     }
 
     private ClusterStatus getStatus(Exchange exchange) {
         return Futures.awaitController(controller.getStatus(), exchange.createDefaultDeadline());
     }
 
-    private void submitChange(ChangeTopology change, Exchange exchange) {
-        Futures.awaitController(
-                controller.submitCommand(
-                        Command.newBuilder().setChangeTopology(change).build()),
-                exchange.createDefaultDeadline());
+    /** A refusal of the status would deny the change. */
+    private ClusterStatus getStatusAfterChange(ChangeTopology change, Exchange exchange) {
+        long committedTs = submitChange(change, exchange);
+        try {
+            return getStatus(exchange);
+        } catch (TidemarkException e) {
+            throw new CommitUnknownException(
+                    "The change has committed, but its result is not known. " + e.getMessage(), committedTs);
+        }
+    }
+
+    /** Returns the timestamp of the change. */
+    private long submitChange(ChangeTopology change, Exchange exchange) {
+        Command command = Command.newBuilder().setChangeTopology(change).build();
+        return Commands.commitCommand(
+                        controller, command, exchange.getCommitDeadlineTs(), exchange.createChangeDeadline())
+                .getTs();
     }
 }

@@ -66,8 +66,11 @@ public record WriteRoutes(
                         arrivalNanos,
                         BodyParser.boundTimeoutMs(body, content -> WriteParser.scanTimeoutMs(content, timeoutMs))));
         ifCommitTs.ifPresent(ts -> setPatchCondition(parsed.request(), ts));
+        Deadline deadline = parsed.request().commitDeadlineTs().isPresent()
+                ? parsed.deadline()
+                : exchange.delayGuard().limitDeadline(parsed.deadline());
         long commitTs = new PatchGuard(view, collections, writes, documents)
-                .commitWrite(name, parsed.request(), parsed.deadline(), exchange.memory());
+                .commitWrite(name, parsed.request(), deadline, exchange.memory());
         return json -> json.writeNumberProperty("commit_ts", commitTs);
     }
 

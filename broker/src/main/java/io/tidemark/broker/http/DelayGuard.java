@@ -1,0 +1,37 @@
+package io.tidemark.broker.http;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.query.Deadline;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps a change without {@code commit_deadline_ts} from starting after its sender has given up, when it could undo later ones.
+ *
+ * @param pausedNanos returns the pauses of this process for which the request may have waited
+ * @param isClientWaiting may block for a fraction of a second
+ */
+public record DelayGuard(LongSupplier pausedNanos, BooleanSupplier isClientWaiting) {
+    /** Returns {@code deadline} less the pauses, or throws {@code unavailable}. The whole body must have been read. */
+    public Deadline limitDeadline(Deadline deadline) {
+        long checkStartNanos = System.nanoTime();
+        if (!isClientWaiting.getAsBoolean()) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "The connection ended before the request started; keep it open until the response, or send"
+                            + " commit_deadline_ts");
+        }
+        long checkNanos = System.nanoTime() - checkStartNanos;
+        long delayNanos = pausedNanos.getAsLong();
+        if (delayNanos >= deadline.getTimeoutNanos()) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "The request may have waited while this broker was paused for "
+                            + TimeUnit.NANOSECONDS.toMillis(delayNanos) + " ms, which exceeds its timeout of "
+                            + deadline.timeoutMs() + " ms; retry it");
+        }
+        return new Deadline(deadline.arrivalNanos() + checkNanos - delayNanos, deadline.timeoutMs());
+    }
+}

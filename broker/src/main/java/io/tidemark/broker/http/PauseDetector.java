@@ -1,0 +1,59 @@
+package io.tidemark.broker.http;
+
+import com.google.common.base.Ticker;
+import java.time.InstantSource;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Sums the time for which this process did not run. Requests wait in its sockets meanwhile, and nothing in them shows that.
+ * The monotonic clock stops while the machine is suspended, so a step of the wall clock counts too. Thread-safe.
+ */
+final class PauseDetector {
+    /** Shorter intervals between ticks are ordinary scheduling delays. */
+    private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(4 * ConnectionMonitor.CHECK_INTERVAL_MS);
+    /** The event loops have this many ticks without a pause to read the requests that have waited. */
+    private static final int DRAIN_TICK_COUNT = 3;
+
+    private record State(
+            long tickNanos, long tickWallMs, long pausedNanos, long drainedPausedNanos, int remainingTickCount) {}
+
+    private final Ticker ticker;
+    private final InstantSource wallClock;
+    private volatile State state;
+
+    PauseDetector(Ticker ticker, InstantSource wallClock) {
+        this.ticker = ticker;
+        this.wallClock = wallClock;
+        state = new State(ticker.read(), wallClock.millis(), 0, 0, 0);
+    }
+
+    /** One thread calls this every {@link ConnectionMonitor#CHECK_INTERVAL_MS}. */
+    void recordTick() {
+        State last = state;
+        long nowNanos = ticker.read();
+        long nowWallMs = wallClock.millis();
+        long pausedNanos = sumPauses(last, nowNanos, nowWallMs);
+        int remainingTickCount =
+                pausedNanos > last.pausedNanos() ? DRAIN_TICK_COUNT : Math.max(0, last.remainingTickCount() - 1);
+        state = new State(
+                nowNanos,
+                nowWallMs,
+                pausedNanos,
+                remainingTickCount == 0 ? pausedNanos : last.drainedPausedNanos(),
+                remainingTickCount);
+    }
+
+    /** Returns the guard of a request whose head has just been read. It also sees a pause that no tick has followed yet. */
+    DelayGuard createGuard(BooleanSupplier isClientWaiting) {
+        long earlierPausedNanos = state.drainedPausedNanos();
+        return new DelayGuard(
+                () -> sumPauses(state, ticker.read(), wallClock.millis()) - earlierPausedNanos, isClientWaiting);
+    }
+
+    private static long sumPauses(State last, long nowNanos, long nowWallMs) {
+        long gapNanos =
+                Math.max(nowNanos - last.tickNanos(), TimeUnit.MILLISECONDS.toNanos(nowWallMs - last.tickWallMs()));
+        return last.pausedNanos() + (gapNanos < MIN_PAUSE_NANOS ? 0 : gapNanos);
+    }
+}

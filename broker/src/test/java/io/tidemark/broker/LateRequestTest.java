@@ -1,0 +1,135 @@
+package io.tidemark.broker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.node.NetworkLoop;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A request must not apply after its sender has been refused, or has given up. */
+class LateRequestTest extends BrokerFixture {
+    private static final String WRITE_BODY = "{\"upserts\": [{\"id\": \"t-1\", \"text\": \"older\"}]}";
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "PUT | /v1/collections/articles | {}",
+                "POST | /v1/admin/indexing | {\"paused\": true}",
+                "PUT | /v1/pins/ | {}",
+                "DELETE | /v1/pins/ | ''"
+            })
+    void aCommandIsRefusedOnlyIfItCannotCommit(String method, String prefix, String body) {
+        String pinId = sendRequest("POST", "/v1/pins", Map.of())
+                .requireSuccess()
+                .get("pin_id")
+                .asString();
+        String path = prefix.endsWith("/") ? prefix + pinId : prefix;
+        controller.commands.clear();
+
+        controller.freshCutAction = () -> {
+            throw new TidemarkException(ErrorCode.UNAVAILABLE, "No leader");
+        };
+        sendRequest(method, path, body).requireError(503, "unavailable");
+        controller.freshCutAction = () -> {};
+        sendRequest(method, path + "?commit_deadline_ts=" + log.getLatestTs(), body)
+                .requireError(410, "commit_deadline_passed");
+        assertThat(controller.commands).isEmpty();
+
+        controller.commandAction = () -> {
+            throw new TidemarkException(ErrorCode.COMMIT_UNKNOWN, "No reply");
+        };
+        long deadlineTs = log.getLatestTs() + 1_000;
+        Response unknown = sendRequest(method, path + "?commit_deadline_ts=" + deadlineTs, body);
+        unknown.requireError(504, "commit_unknown");
+        assertThat(unknown.raw().body()).contains("\"commit_deadline_ts\":" + deadlineTs);
+        assertThat(controller.commands.getLast().getCommitDeadlineTs()).isEqualTo(deadlineTs);
+    }
+
+    @Test
+    void aChangeDoesNotStartAfterItsClientHasClosedTheConnection() throws IOException {
+        long latestTs = log.getLatestTs();
+        List<String> requests = List.of(
+                formatRequest("POST", TICKETS + "/write", WRITE_BODY),
+                formatRequest("POST", TICKETS + "/write", WRITE_BODY.replace("older", "older ".repeat(4_000))),
+                formatRequest("DELETE", TICKETS, ""),
+                formatRequest("PUT", "/v1/collections/articles", "{}"));
+
+        CountDownLatch resumption = blockNetworkLoops();
+        try {
+            for (String request : requests) {
+                sendRawRequest(request).close();
+            }
+        } finally {
+            resumption.countDown();
+        }
+
+        AWAIT.until(() -> countRefusals() == requests.size() || !controller.commands.isEmpty());
+        assertThat(controller.commands).isEmpty();
+        assertThat(sendRequest("GET", TICKETS + "/changes?after_ts=" + latestTs, null)
+                        .requireSuccess()
+                        .get("changes"))
+                .isEmpty();
+    }
+
+    @Test
+    void aClientThatHasOnlyEndedItsOutputIsServed() throws IOException {
+        String request = formatRequest("POST", TICKETS + "/write", WRITE_BODY);
+        CountDownLatch resumption = blockNetworkLoops();
+        try (Socket socket = sendRawRequest(request + request)) {
+            socket.shutdownOutput();
+            resumption.countDown();
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .matches("(?s)(HTTP/1.1 200 OK\r\n[^{]*\\{\"commit_ts\":\\d+}\\s*){2}");
+        } finally {
+            resumption.countDown();
+        }
+    }
+
+    private double countRefusals() {
+        return sendRequest("GET", "/metrics", null)
+                .raw()
+                .body()
+                .lines()
+                .filter(line -> line.contains("code=\"unavailable\"") && !line.contains("readyz"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+                .sum();
+    }
+
+    private static CountDownLatch blockNetworkLoops() {
+        CountDownLatch resumption = new CountDownLatch(1);
+        NetworkLoop.getGroup().forEach(loop -> {
+            CountDownLatch start = new CountDownLatch(1);
+            loop.execute(() -> {
+                start.countDown();
+                Uninterruptibles.awaitUninterruptibly(resumption);
+            });
+            Uninterruptibles.awaitUninterruptibly(start);
+        });
+        return resumption;
+    }
+
+    private static String formatRequest(String method, String path, String body) {
+        return method + " " + path + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + body.length() + "\r\n\r\n"
+                + body;
+    }
+
+    private Socket sendRawRequest(String request) throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), broker.getHttpPort());
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+        return socket;
+    }
+}

@@ -7,6 +7,7 @@ import socket
 import threading
 import time
 import unittest
+import unittest.mock
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from tidemark import Client, TidemarkError
@@ -38,7 +39,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "{}")
         self.server.paths.append(self.path)
-        if request.get("commit_deadline_ts") == 0:
+        if request.get("commit_deadline_ts") == 0 or self.path.endswith("?commit_deadline_ts=0"):
             status, body = format_deadline_refusal(self.server.timestamps.pop(0))
         else:
             self.server.requests.append(request)
@@ -141,6 +142,46 @@ class TransportTest(unittest.TestCase):
             self.server.timestamps[:] = [deadline_ts - 1, deadline_ts]
             send_later()
             self.assertEqual(self.server.timestamps, [])
+
+    def test_writes_id_of_interrupted_write_only_after_its_deadline(self):
+        self.server.replies += [COMMITTED] * 3
+        self.client.write("c")
+        with (
+            unittest.mock.patch("tidemark._transport._parse_response", side_effect=KeyboardInterrupt),
+            self.assertRaises(KeyboardInterrupt),
+        ):
+            self.client.write("c", deletes=["a"])
+        deadline_ts = self.server.requests[-1]["commit_deadline_ts"]
+        self.server.timestamps[:] = [deadline_ts - 1, deadline_ts]
+        self.client.write("c", deletes=["a"])
+        self.assertEqual(self.server.timestamps, [])
+
+    def test_waits_for_unanswered_attempt_of_repeated_call(self):
+        for send_repeated, send_later in [
+            (lambda: self.client.create_collection("c"), lambda: self.client.delete_collection("c")),
+            (lambda: self.client.renew_pin("p"), lambda: self.client.release_pin("p")),
+        ]:
+            self.server.replies += [CONNECTION_CLOSED, (200, "{}"), (200, '{"dropped_ts": 1}')]
+            send_repeated()
+            deadline_ts = int(self.server.paths[-2].partition("?commit_deadline_ts=")[2])
+            self.server.timestamps[:] = [deadline_ts - 1, deadline_ts]
+            send_later()
+            self.assertEqual(self.server.timestamps, [])
+
+    def test_reports_own_deadline_of_unanswered_write(self):
+        self.server.replies.append(CONNECTION_CLOSED)
+        with self.assertRaises(TidemarkError) as caught:
+            self.client.write("c", commit_deadline_ts=12)
+        self.assertEqual(caught.exception.commit_deadline_ts, 12)
+
+    def test_reports_undone_write_once_and_then_reads_without_it(self):
+        error = {"code": "snapshot_expired", "message": "min_ts 7", "retryable": False}
+        self.server.replies += [COMMITTED, (410, json.dumps({"error": error})), (200, "{}")]
+        self.client.write("c")
+        with self.assertRaisesRegex(TidemarkError, "min_ts 7"):
+            self.client.search("c", "q")
+        self.client.search("c", "q")
+        self.assertNotIn("min_ts", self.server.requests[-1])
 
     def test_retries_refused_write(self):
         self.server.replies += [format_error(429, "overloaded"), format_error(503, "unavailable"), COMMITTED]

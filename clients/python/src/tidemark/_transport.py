@@ -37,10 +37,11 @@ class Transport:
         timeout_ms: int = 30_000,
         is_repeatable: bool = True,
         required_field: str | None = None,
+        failure_listener: Callable[[TidemarkError], None] | None = None,
     ) -> Any:
         """Unless `is_repeatable`, the request is sent again only if the previous attempt provably had no effect.
 
-        Returns the response, or the value of its `required_field`.
+        Returns the response, or the value of its `required_field`. `failure_listener` receives each attempt's error.
         """
         timeout_seconds = max(timeout_ms, 0) / 1000 + _RESPONSE_MARGIN_SECONDS
         call_number = next(self._call_numbers)
@@ -52,8 +53,11 @@ class Transport:
                 response = broker.exchange_request(method, path() if callable(path) else path, payload, timeout_seconds)
                 return _parse_response(broker.url, response, required_field)
             except TidemarkError as error:
+                if failure_listener is not None:
+                    failure_listener(error)
                 is_safe = is_repeatable or not error.is_outcome_unknown
-                if attempt == self._max_attempt_count or not error.retryable or not is_safe:
+                is_transient = error.retryable or error.code == "commit_unknown"
+                if attempt == self._max_attempt_count or not is_transient or not is_safe:
                     raise
             backoff_seconds = min(_MAX_BACKOFF_SECONDS, _INITIAL_BACKOFF_SECONDS * 2 ** min(attempt, 16))
             time.sleep(max(backoff_seconds * random.uniform(0.5, 1), response.retry_after_seconds if response else 0))

@@ -1,5 +1,7 @@
 """Commit deadlines, and the order of writes after an unknown outcome."""
 
+import dataclasses
+import functools
 import itertools
 import re
 import threading
@@ -26,20 +28,45 @@ _TIMESTAMP_SUFFIX = "/replace?commit_deadline_ts=0"
 # The API specifies this end of the message of commit_deadline_passed.
 _LATEST_TIMESTAMP = re.compile(r"latest timestamp (\d+)$")
 
+_Key = tuple[str, str | None]
+"""A path and an id, which is None for the state that `commit_state` sets."""
+
+
+class _Attempts:
+    """The attempts of one call, each with its own deadline."""
+
+    def __init__(self, estimate_deadline: Callable[[], int]) -> None:
+        self._estimate_deadline = estimate_deadline
+        self.sent_deadline_ts = 0
+        """The deadline of the attempt in flight."""
+        self.unknown_through_ts = 0
+        self.unknown_outcome: TidemarkError | None = None
+
+    def start_attempt(self) -> int:
+        self.sent_deadline_ts = self._estimate_deadline()
+        return self.sent_deadline_ts
+
+    def record_failure(self, error: TidemarkError) -> None:
+        if error.is_outcome_unknown:
+            self.unknown_outcome = error
+            self.unknown_through_ts = max(self.unknown_through_ts, error.commit_deadline_ts or self.sent_deadline_ts)
+        self.sent_deadline_ts = 0
+
 
 class WriteSender:
     """Sends writes so that one with an unknown outcome, which a paused broker may still hold, cannot undo a later one.
 
     Every write has a `commit_deadline_ts`, and a later write of one of its ids waits until the cluster has passed that
     timestamp. An error in the estimate of the cluster's timestamp changes only the length of that wait. A drop or a
-    replacement counts as a write of all ids of its collections.
+    replacement counts as a write of all ids of its collections. A call that sets a state, such as a creation, is
+    ordered in the same way, but is repeated after an unknown outcome.
     """
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
         self._sample = (0, time.monotonic() - _MAX_SAMPLE_AGE_SECONDS)
         """The last timestamp received, and the monotonic time of its arrival."""
-        self._pending_deadlines: dict[tuple[str, str], int] = {}
+        self._pending_deadlines: dict[_Key, int] = {}
         """By path and id, the deadlines of the writes with an unknown outcome, until the cluster has passed them."""
         self._lock = threading.Lock()
 
@@ -47,103 +74,138 @@ class WriteSender:
         """Returns `commit_ts`. The caller orders later writes itself if it sets `commit_deadline_ts`."""
         path, timeout_ms = collection_path + "/write", body["timeout_ms"]
         keys = itertools.chain([(collection_path, _ALL_IDS)], _iterate_keys(collection_path, body))
-        self._wait_for_pending_deadlines(keys, path, timeout_ms)
+        read_timestamp = functools.partial(self._read_write_timestamp, path, timeout_ms)
+        self._wait_for_pending_deadlines(keys, read_timestamp, timeout_ms)
+        send_write = functools.partial(
+            self._transport.execute_call,
+            "POST",
+            path,
+            timeout_ms=timeout_ms,
+            is_repeatable=False,
+            required_field="commit_ts",
+        )
         if commit_deadline_ts is not None:
-            return self._send_write(path, {**body, "commit_deadline_ts": commit_deadline_ts}, timeout_ms)
+            try:
+                return self._record_timestamp(send_write({**body, "commit_deadline_ts": commit_deadline_ts}))
+            except TidemarkError as error:
+                if not error.is_outcome_unknown or error.commit_deadline_ts is not None:
+                    raise
+                raise dataclasses.replace(error, commit_deadline_ts=commit_deadline_ts) from error
 
-        def send_write(renew_deadline: Callable[[], int]) -> int:
-            return self._send_write(path, lambda: {**body, "commit_deadline_ts": renew_deadline()}, timeout_ms)
+        def send_attempts(attempts: _Attempts) -> Any:
+            return send_write(
+                lambda: {**body, "commit_deadline_ts": attempts.start_attempt()},
+                failure_listener=attempts.record_failure,
+            )
 
-        self._refresh_sample(path, timeout_ms)
+        self._refresh_sample(read_timestamp)
         window_ms = max(timeout_ms, _MIN_COMMIT_WINDOW_MS)
-        return self._commit_with_estimated_deadline(send_write, window_ms, _iterate_keys(collection_path, body))
+        commit_ts = self._commit_with_estimated_deadline(send_attempts, window_ms, _iterate_keys(collection_path, body))
+        return self._record_timestamp(commit_ts)
 
     def commit_collection_change(
         self, method: str, path: str, body: Body | None, collection_paths: Sequence[str], timestamp_field: str
     ) -> int:
         """Sends a drop or a replacement of the collections at `collection_paths`, and returns its timestamp."""
         timestamp_path = collection_paths[0] + _TIMESTAMP_SUFFIX
+        read_timestamp = functools.partial(self._read_write_timestamp, timestamp_path, _COLLECTION_WINDOW_MS)
         with self._lock:
             pending_keys = [key for key in self._pending_deadlines if key[0] in collection_paths]
-        self._wait_for_pending_deadlines(pending_keys, timestamp_path, _COLLECTION_TIMEOUT_MS)
-
-        def send_change(renew_deadline: Callable[[], int]) -> int:
-            ts = self._transport.execute_call(
-                method,
-                lambda: f"{path}?commit_deadline_ts={renew_deadline()}",
-                body,
-                is_repeatable=False,
-                required_field=timestamp_field,
-            )
-            return self._record_timestamp(ts)
-
-        self._refresh_sample(timestamp_path, _COLLECTION_WINDOW_MS)
+        self._wait_for_pending_deadlines(pending_keys, read_timestamp, _COLLECTION_TIMEOUT_MS)
+        self._refresh_sample(read_timestamp)
         keys = [(collection_path, _ALL_IDS) for collection_path in collection_paths]
-        return self._commit_with_estimated_deadline(send_change, _COLLECTION_WINDOW_MS, keys)
+        return self._record_timestamp(self._commit_command(method, path, body, keys, timestamp_field))
 
-    def wait_for_collection_changes(self, collection_path: str) -> None:
-        """Returns once no unanswered drop or replacement of this client can still affect the collection."""
-        keys = [(collection_path, _ALL_IDS)]
-        self._wait_for_pending_deadlines(keys, collection_path + _TIMESTAMP_SUFFIX, _COLLECTION_TIMEOUT_MS)
+    def commit_state(self, method: str, path: str, body: Body | None) -> Any:
+        """Sends a request that sets the state at `path`, and that has the same effect if it is repeated."""
+        # With deadline 0 the request itself returns the timestamp, so that needs no other access.
+        timestamp_path = path + "?commit_deadline_ts=0"
+        read_timestamp = functools.partial(self._read_timestamp, method, timestamp_path, body, _COLLECTION_WINDOW_MS)
+        self._wait_for_pending_deadlines([(path, None), (path, _ALL_IDS)], read_timestamp, _COLLECTION_TIMEOUT_MS)
+        self._refresh_sample(read_timestamp)
+        return self._commit_command(method, path, body, [(path, None)], None)
 
-    def _refresh_sample(self, path: str, timeout_ms: int) -> None:
+    def _commit_command(
+        self, method: str, path: str, body: Body | None, keys: Iterable[_Key], timestamp_field: str | None
+    ) -> Any:
+        """Returns `timestamp_field` of the response. A request without one is repeatable, and returns all of it."""
+
+        def send_attempts(attempts: _Attempts) -> Any:
+            return self._transport.execute_call(
+                method,
+                lambda: f"{path}?commit_deadline_ts={attempts.start_attempt()}",
+                body,
+                is_repeatable=timestamp_field is None,
+                required_field=timestamp_field,
+                failure_listener=attempts.record_failure,
+            )
+
+        return self._commit_with_estimated_deadline(send_attempts, _COLLECTION_WINDOW_MS, keys)
+
+    def _refresh_sample(self, read_timestamp: Callable[[], int]) -> None:
         if time.monotonic() - self._sample[1] >= _MAX_SAMPLE_AGE_SECONDS:
-            self._read_timestamp(path, timeout_ms)
+            read_timestamp()
 
     def _commit_with_estimated_deadline(
-        self, send_request: Callable[[Callable[[], int]], int], window_ms: int, keys: Iterable[tuple[str, str]]
-    ) -> int:
-        """`send_request` calls its argument for the `commit_deadline_ts` of each attempt."""
-        sent_deadline_ts = 0
-
-        def renew_deadline() -> int:
-            nonlocal sent_deadline_ts
+        self, send_attempts: Callable[[_Attempts], Any], window_ms: int, keys: Iterable[_Key]
+    ) -> Any:
+        def estimate_deadline() -> int:
             sample_ts, sample_time = self._sample
-            sent_deadline_ts = sample_ts + int((time.monotonic() - sample_time) * 1e6) + 1000 * window_ms
-            return sent_deadline_ts
+            return sample_ts + int((time.monotonic() - sample_time) * 1e6) + 1000 * window_ms
 
-        for _ in range(1 + _MAX_DEADLINE_RENEWAL_COUNT):
-            try:
-                return send_request(renew_deadline)
-            except TidemarkError as error:
-                if not error.is_outcome_unknown:
+        attempts = _Attempts(estimate_deadline)
+        try:
+            for _ in range(1 + _MAX_DEADLINE_RENEWAL_COUNT):
+                try:
+                    response = send_attempts(attempts)
+                except TidemarkError as error:
                     self._record_timestamp(_parse_latest_ts(error))
-                    continue
-                deadline_ts = error.commit_deadline_ts or sent_deadline_ts
+                else:
+                    attempts.sent_deadline_ts = 0
+                    return response
+            raise _create_refusal("the write did not commit within timeout_ms; retry, or raise it")
+        except TidemarkError as error:
+            # A transient refusal says nothing about an earlier attempt.
+            if attempts.unknown_outcome is None or not (error.is_outcome_unknown or error.retryable):
+                raise
+            deadline_ts = attempts.unknown_through_ts
+            raise dataclasses.replace(attempts.unknown_outcome, commit_deadline_ts=deadline_ts) from error
+        finally:
+            # Any other exception, such as KeyboardInterrupt, leaves the outcome of its attempt unknown too.
+            if deadline_ts := max(attempts.unknown_through_ts, attempts.sent_deadline_ts):
                 with self._lock:
                     for key in keys:
                         self._pending_deadlines[key] = max(deadline_ts, self._pending_deadlines.get(key, 0))
-                raise TidemarkError(error.status, error.code, error.message, error.retryable, deadline_ts) from error
-        raise _create_refusal("the write did not commit within timeout_ms; retry, or raise it")
 
-    def _wait_for_pending_deadlines(self, keys: Iterable[tuple[str, str]], path: str, timeout_ms: int) -> None:
+    def _wait_for_pending_deadlines(
+        self, keys: Iterable[_Key], read_timestamp: Callable[[], int], timeout_ms: int
+    ) -> None:
         if not self._pending_deadlines:
             return
         deadline_ts = max((self._pending_deadlines.get(key, 0) for key in keys), default=0)
         end_time = time.monotonic() + timeout_ms / 1000 + _WAIT_MARGIN_SECONDS
-        while deadline_ts and self._read_timestamp(path, timeout_ms) < deadline_ts:
+        while deadline_ts and read_timestamp() < deadline_ts:
             if time.monotonic() >= end_time:
                 raise _create_refusal(
-                    f"an earlier write, drop or replacement can still commit until timestamp {deadline_ts}; retry later"
+                    f"an earlier write or change of the same target can still commit until timestamp {deadline_ts};"
+                    " retry later"
                 )
             time.sleep(_POLL_INTERVAL_SECONDS)
 
-    def _read_timestamp(self, path: str, timeout_ms: int) -> int:
-        """Returns a timestamp that the cluster has reached, from the refusal of an empty write with deadline 0."""
-        body = {"commit_deadline_ts": 0, "timeout_ms": timeout_ms}
+    def _read_write_timestamp(self, path: str, timeout_ms: int) -> int:
+        """An empty write with deadline 0 commits nothing, and needs no other access than the write itself."""
+        return self._read_timestamp("POST", path, {"commit_deadline_ts": 0, "timeout_ms": timeout_ms}, timeout_ms)
+
+    def _read_timestamp(self, method: str, path: str, body: Body | None, timeout_ms: int) -> int:
+        """Returns a timestamp that the cluster has reached, from the refusal of a request with deadline 0."""
         try:
-            return self._send_write(path, body, timeout_ms, is_repeatable=True)
+            ts = self._transport.execute_call(method, path, body, timeout_ms=timeout_ms, required_field="commit_ts")
         except TidemarkError as error:
             if error.is_outcome_unknown and error.retryable:
                 message = f"the write was not sent, because reading the cluster's timestamp failed with {error}"
                 raise _create_refusal(message) from error
-            return self._record_timestamp(_parse_latest_ts(error))
-
-    def _send_write(self, path: str, body: Body, timeout_ms: int, *, is_repeatable: bool = False) -> int:
-        commit_ts: int = self._transport.execute_call(
-            "POST", path, body, timeout_ms=timeout_ms, is_repeatable=is_repeatable, required_field="commit_ts"
-        )
-        return self._record_timestamp(commit_ts)
+            ts = _parse_latest_ts(error)
+        return self._record_timestamp(ts)
 
     def _record_timestamp(self, ts: int) -> int:
         """Returns `ts`, which the cluster must have reached."""

@@ -12,6 +12,7 @@ from tidemark import models
 from tidemark._endpoint import BrokerEndpoint
 from tidemark._transport import Transport
 from tidemark._writes import WriteSender
+from tidemark.errors import TidemarkError
 
 _DEFAULT_READ_TIMEOUT_MS = 1000
 _DEFAULT_SCAN_TIMEOUT_MS = 30_000
@@ -63,8 +64,7 @@ class Client:
 
     def create_collection(self, collection: str, **settings: Unpack[models.CollectionSettings]) -> None:
         """Succeeds if the collection exists with these settings."""
-        self._writes.wait_for_collection_changes(_format_path(collection))
-        self._transport.execute_call("PUT", _format_path(collection), settings)
+        self._writes.commit_state("PUT", _format_path(collection), settings)
 
     def get_collection(self, collection: str) -> models.CollectionInfo:
         return cast(models.CollectionInfo, self._transport.execute_call("GET", _format_path(collection)))
@@ -167,10 +167,10 @@ class Client:
 
     def renew_pin(self, pin_id: str, *, ttl_ms: int = _DEFAULT_PIN_TTL_MS) -> models.Pin:
         path = "/v1/pins/" + quote(pin_id, safe="")
-        return cast(models.Pin, self._transport.execute_call("PUT", path, {"ttl_ms": ttl_ms}))
+        return cast(models.Pin, self._writes.commit_state("PUT", path, {"ttl_ms": ttl_ms}))
 
     def release_pin(self, pin_id: str) -> None:
-        self._transport.execute_call("DELETE", "/v1/pins/" + quote(pin_id, safe=""))
+        self._writes.commit_state("DELETE", "/v1/pins/" + quote(pin_id, safe=""), None)
 
     def start_purge(self, collection: str) -> models.Purge:
         """Starts to erase everything deleted from a live or dropped collection; poll it with `get_purge`."""
@@ -184,11 +184,20 @@ class Client:
 
     def _execute_read(self, collection: str, suffix: str, fields: Mapping[str, Any]) -> Any:
         body = {name: value for name, value in fields.items() if value is not None}
-        commit_ts = self._commit_timestamps[hash(collection) % _COMMIT_SLOT_COUNT]
+        slot = hash(collection) % _COMMIT_SLOT_COUNT
+        commit_ts = self._commit_timestamps[slot]
         if "snapshot_ts" not in body and "cursor" not in body and commit_ts > body.get("min_ts", 0):
             body["min_ts"] = commit_ts
         timeout_ms = body.get("timeout_ms", _DEFAULT_READ_TIMEOUT_MS)
-        return self._transport.execute_call("POST", _format_path(collection, suffix), body, timeout_ms=timeout_ms)
+        try:
+            return self._transport.execute_call("POST", _format_path(collection, suffix), body, timeout_ms=timeout_ms)
+        except TidemarkError as error:
+            # If a restore has undone the commit, one read reports that, and later ones no longer ask for it.
+            if error.code == "snapshot_expired" and error.message.startswith("min_ts "):
+                with self._commit_lock:
+                    if self._commit_timestamps[slot] == body.get("min_ts"):
+                        self._commit_timestamps[slot] = 0
+            raise
 
     def _follow_cursors(self, collection: str, suffix: str, fields: dict[str, Any]) -> Iterator[Any]:
         while True:

@@ -1,6 +1,8 @@
 package io.tidemark.integrity;
 
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import io.tidemark.api.TidemarkException;
 import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +13,15 @@ public final class ControllerCalls {
 
     private ControllerCalls() {}
 
+    /** Throws {@link IOException} also for a refusal, and if no controller answers. */
     public static <T> T awaitResult(Future<T> call) throws IOException {
-        return Futures.getChecked(call, IOException.class, TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        try {
+            return Futures.getChecked(call, IOException.class, TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (UncheckedExecutionException e) {
+            if (e.getCause() instanceof TidemarkException failure) {
+                throw new IOException(failure.getMessage(), failure);
+            }
+            throw e;
+        }
     }
 }

@@ -47,7 +47,12 @@ record CollectionScanner(ReadOpener opener, CursorCodec codec) {
                     read -> readPage(read, request, cursor, deadline, memory));
         }
         try (SnapshotRead read = opener.openRead(name, request.snapshot(), LANES, /* isExpensive= */ true, deadline)) {
-            return readPage(read, request, Cursor.createStart(read, 0, Long.MAX_VALUE, digest), deadline, memory);
+            return readPage(
+                    read,
+                    request,
+                    Cursor.createStart(read, opener.findEpochId(read), 0, Long.MAX_VALUE, digest),
+                    deadline,
+                    memory);
         }
     }
 

@@ -9,6 +9,7 @@ import io.tidemark.broker.snapshot.SnapshotRequest;
 /**
  * Where a search or a scan continues.
  *
+ * @param epochId that of the snapshot, which tells it from one of another history; 0 if it is unknown
  * @param expiresTs the cluster timestamp, less all skips, after which the cursor is refused
  * @param offset the number of hits on earlier pages
  * @param fusedDigest identifies the fused list, or the earlier hits of a reranked search
@@ -19,6 +20,7 @@ import io.tidemark.broker.snapshot.SnapshotRequest;
 record Cursor(
         long collectionId,
         long snapshotTs,
+        long epochId,
         long manifestVersion,
         long expiresTs,
         long queryDigest,
@@ -27,10 +29,11 @@ record Cursor(
         Statistics statistics,
         SearchAfter lastHit) {
 
-    static Cursor createStart(SnapshotRead read, long manifestVersion, long expiresTs, long queryDigest) {
+    static Cursor createStart(SnapshotRead read, long epochId, long manifestVersion, long expiresTs, long queryDigest) {
         return new Cursor(
                 read.getCollection().getId(),
                 read.getSnapshotTs(),
+                epochId,
                 manifestVersion,
                 expiresTs,
                 queryDigest,
@@ -71,6 +74,7 @@ record Cursor(
         return new Cursor(
                 collectionId,
                 snapshotTs,
+                epochId,
                 manifestVersion,
                 expiresTs,
                 queryDigest,

@@ -27,6 +27,9 @@ final class CursorCodec {
     /** The plain format with the last hit as a serialized message in place of its id; for the other types of sort key. */
     private static final byte MESSAGE_FORMAT = 3;
 
+    /** Set in the format if the epoch id follows the snapshot, as it does since release 0.7.0. */
+    private static final int EPOCH_FLAG = 8;
+
     /** The high bits of the format byte: 0 through release 0.4.0, and 1 in 0.5.0. */
     private static final int REVISION = 2;
 
@@ -120,13 +123,15 @@ final class CursorCodec {
         byte[] statistics = cursor.statistics().toByteArray();
         boolean hasSortValue = format == SORT_VALUE_FORMAT;
         ByteBuffer buffer = ByteBuffer.allocate(FIXED_BYTES
+                        + Long.BYTES
                         + statistics.length
                         + (hasSortValue ? Long.BYTES : 0)
                         + tail.size()
                         + SIGNATURE_BYTES)
-                .put((byte) (format | (REVISION << FORMAT_BIT_COUNT)))
+                .put((byte) (format | EPOCH_FLAG | (REVISION << FORMAT_BIT_COUNT)))
                 .putLong(cursor.collectionId())
                 .putLong(cursor.snapshotTs())
+                .putLong(cursor.epochId())
                 .putLong(cursor.manifestVersion())
                 .putLong(cursor.expiresTs())
                 .putLong(cursor.queryDigest())
@@ -184,6 +189,7 @@ final class CursorCodec {
         return new Cursor(
                 buffer.getLong(),
                 buffer.getLong(),
+                (bytes[0] & EPOCH_FLAG) == 0 ? 0 : buffer.getLong(),
                 buffer.getLong(),
                 buffer.getLong(),
                 buffer.getLong(),
@@ -194,7 +200,7 @@ final class CursorCodec {
     }
 
     private static byte readFormat(byte[] bytes) {
-        return (byte) (bytes[0] & ((1 << FORMAT_BIT_COUNT) - 1));
+        return (byte) (bytes[0] & (EPOCH_FLAG - 1));
     }
 
     private static SearchAfter readLastHit(ByteBuffer buffer, byte format) {

@@ -4,8 +4,10 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.broker.admission.AdmissionController;
 import io.tidemark.broker.admission.AdmissionController.Permit;
@@ -152,6 +154,14 @@ public final class ReadOpener {
             Function<SnapshotRead, T> reader) {
         try (SnapshotRead read =
                 openRead(name, SnapshotRequest.createExact(cursor.snapshotTs()), lanes, isExpensive, deadline)) {
+            if (Epochs.lacksPosition(
+                    view.getEpochHistory(),
+                    HistoryPosition.newBuilder()
+                            .setTs(cursor.snapshotTs())
+                            .setEpochId(cursor.epochId())
+                            .build())) {
+                throw Cursor.createExpiryFailure("a restore of the disks has undone its snapshot");
+            }
             if (read.getCollection().getId() != cursor.collectionId()) {
                 throw Cursor.createExpiryFailure("collection '" + name + "' was dropped and created again");
             }
@@ -169,6 +179,10 @@ public final class ReadOpener {
                 default -> e;
             };
         }
+    }
+
+    long findEpochId(SnapshotRead read) {
+        return Epochs.findEpochId(view.getEpochHistory(), read.getSnapshotTs());
     }
 
     BitSet listPartitions(Collection collection) {

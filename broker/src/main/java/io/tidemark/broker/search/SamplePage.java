@@ -26,6 +26,7 @@ public final class SamplePage {
                 1,
                 1,
                 1,
+                1,
                 queryDigest,
                 1,
                 fused.computeDigest(),

@@ -58,7 +58,8 @@ public final class SearchService {
         try (SnapshotRead read = opener.openRead(name, request.snapshot(), lanes, isExpensive(request), deadline)) {
             long expiresTs =
                     freshness.estimateRunningMicros() + TimeUnit.MILLISECONDS.toMicros(getCursorTtlMs(request));
-            Cursor start = Cursor.createStart(read, view.getLatestCut().getManifestVersion(), expiresTs, queryDigest);
+            Cursor start = Cursor.createStart(
+                    read, opener.findEpochId(read), view.getLatestCut().getManifestVersion(), expiresTs, queryDigest);
             return readPage(read, request, start, deadline, memory, timer);
         }
     }

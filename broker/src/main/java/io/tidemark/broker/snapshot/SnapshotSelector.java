@@ -65,6 +65,7 @@ public final class SnapshotSelector {
             checkRetained(snapshotTs);
             awaitCut("snapshot_ts", snapshotTs, deadline);
             Epochs.checkNotSkipped(view.getEpochHistory(), "snapshot_ts", snapshotTs);
+            Epochs.checkNotSkipped(view.getEpochHistory(), "min_ts", request.minTs());
             awaitWatermark(
                     listReplicas(lanes, partitions), collection.getId(), snapshotTs, ErrorCode.UNAVAILABLE, deadline);
             return snapshotTs;
@@ -72,6 +73,8 @@ public final class SnapshotSelector {
         long namedTs = Math.max(collection.getCreatedTs(), collection.getPublishedTs());
         // The view lists a collection just before it has the cut that named it.
         awaitCut("min_ts", Math.max(request.minTs(), namedTs), deadline);
+        // A later snapshot would lack the write with that commit_ts, which a restore has undone.
+        Epochs.checkNotSkipped(view.getEpochHistory(), "min_ts", request.minTs());
         long freshTs = Math.max(awaitFreshTs(deadline), Math.max(namedTs, view.getGcHorizonTs()));
         long floorTs = Math.max(freshTs, request.minTs());
         ErrorCode lagCode = request.minTs() >= freshTs ? ErrorCode.MIN_TS_NOT_REACHED : ErrorCode.TOO_STALE;

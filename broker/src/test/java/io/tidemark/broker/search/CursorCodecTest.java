@@ -67,7 +67,7 @@ class CursorCodecTest {
             assertThatThrownBy(() -> codec.decodeCursor(token, changed)).hasMessageContaining("an earlier release");
         }
         assertThat(codec.decodeCursor(token, request))
-                .isEqualTo(new Cursor(1, 2, 3, 4, queryDigest, 10, 0, statistics, lastHit));
+                .isEqualTo(new Cursor(1, 2, 0, 3, 4, queryDigest, 10, 0, statistics, lastHit));
     }
 
     private void assertRefused(String token) {
@@ -79,7 +79,7 @@ class CursorCodecTest {
     private Cursor generateCursor() {
         byte[] id = new byte[random.nextInt(513)];
         random.nextBytes(id);
-        long[] values = random.longs(7).toArray();
+        long[] values = random.longs(8).toArray();
         SearchAfter.Builder lastHit =
                 SearchAfter.newBuilder().setScore(random.nextFloat(-1, 50)).setId(ByteString.copyFrom(id));
         switch (random.nextInt(4)) {
@@ -96,6 +96,7 @@ class CursorCodecTest {
                 values[4],
                 values[5],
                 values[6],
+                values[7],
                 Statistics.newBuilder()
                         .setDocumentCount(7)
                         .addDocumentFrequencies(300)

@@ -1,6 +1,7 @@
 package io.tidemark.cli.backup;
 
 import com.google.common.collect.Maps;
+import io.tidemark.api.cluster.RunningTime;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.indexer.checkpoint.Checkpoints;
@@ -30,13 +31,15 @@ public final class BackupExpiry {
     }
 
     /**
-     * Deletes the checkpoints that are over {@code retention} older than the committed one, then the objects that no other
+     * Deletes the checkpoints that are over {@code retention} of running time older than the committed one, then the objects that no other
      * names, and what interrupted runs have left. Returns the number of deleted checkpoints.
      *
      * @param sourceKeys the objects of the cluster's store, which a concurrent run may be uploading
      */
     public int deleteExpiredBackups(Duration retention, Set<String> sourceKeys) throws IOException {
-        long oldestRetainedTs = StoredCheckpoint.parseTs(committed.key()) - TimeUnit.MICROSECONDS.convert(retention);
+        long oldestRetainedTs = new RunningTime(
+                        committed.content().getEpochHistory().getSkipsList())
+                .subtractAge(StoredCheckpoint.parseTs(committed.key()), TimeUnit.MICROSECONDS.convert(retention));
         List<String> keys = Checkpoints.listKeys(store);
         Set<String> lastCompleteKeys = findLastCompleteBackups(keys);
         List<String> expiredKeys = keys.stream()

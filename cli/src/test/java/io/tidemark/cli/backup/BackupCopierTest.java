@@ -13,6 +13,7 @@ import io.tidemark.api.proto.Epoch;
 import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.TimestampRange;
 import io.tidemark.cli.backup.BackupCopier.Verification;
 import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.BackupMarker;
@@ -23,9 +24,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32;
@@ -49,6 +52,7 @@ class BackupCopierTest {
     private ObjectStore source;
     private ObjectStore target;
     private Verification verification = Verification.ALL;
+    private final List<TimestampRange> skips = new ArrayList<>();
     private long latestTs;
     private long epochId = 1;
     /** What the last run reported. */
@@ -226,6 +230,27 @@ class BackupCopierTest {
                 UNLIMITED);
 
         assertThat(verifyBackups()).isEqualTo(3);
+    }
+
+    @Test
+    void aSkipOfTheTimestampsExpiresNoBackup() throws Exception {
+        Duration retention = Duration.ofDays(7);
+        replaceSegments(1);
+        runBackup(target, retention);
+        long skipEndTs = latestTs + TimeUnit.DAYS.toMicros(8);
+        skips.add(TimestampRange.newBuilder()
+                .setAfterTs(latestTs)
+                .setBeforeTs(skipEndTs)
+                .build());
+        latestTs = skipEndTs;
+        replaceSegments(2);
+        runBackup(target, retention);
+        assertThat(verifyBackups()).isEqualTo(2);
+
+        latestTs += TimeUnit.DAYS.toMicros(8);
+        replaceSegments(3);
+        runBackup(target, retention);
+        assertThat(verifyBackups()).isEqualTo(1);
     }
 
     @Test
@@ -482,6 +507,7 @@ class BackupCopierTest {
                         .setLastWrite(
                                 HistoryPosition.newBuilder().setTs(latestTs).setEpochId(epochId))
                         .setEpochHistory(EpochHistory.newBuilder()
+                                .addAllSkips(skips)
                                 .addEpochs(Epoch.newBuilder().setId(epochId)))
                         .build(),
                 directory);

@@ -9,6 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.apache.hc.core5.http.ClassicHttpRequest;
@@ -70,8 +71,16 @@ final class BrokerTransport implements AutoCloseable {
         return executeAttempts(() -> call, options.maxAttemptCount(), responseType);
     }
 
-    /** Gets the request of each attempt from {@code callFactory}. */
     <T> T executeAttempts(Supplier<Call> callFactory, int maxAttemptCount, Class<T> responseType) {
+        return executeAttempts(callFactory, maxAttemptCount, responseType, failure -> {});
+    }
+
+    /** Gets the request of each attempt from {@code callFactory}, and passes each attempt's failure to {@code failureListener}. */
+    <T> T executeAttempts(
+            Supplier<Call> callFactory,
+            int maxAttemptCount,
+            Class<T> responseType,
+            Consumer<TidemarkClientException> failureListener) {
         for (int attempt = 1; ; attempt++) {
             Call call = callFactory.get();
             byte[] body = switch (call.body()) {
@@ -86,8 +95,11 @@ final class BrokerTransport implements AutoCloseable {
                 retryAfterMs = response.retryAfterMs();
                 return parseResponse(call, response, responseType);
             } catch (TidemarkClientException failure) {
+                failureListener.accept(failure);
                 boolean isSafe = call.repeatable() || !failure.isOutcomeUnknown();
-                if (attempt == maxAttemptCount || !failure.getError().retryable() || !isSafe) {
+                boolean isTransient =
+                        failure.getError().retryable() || failure.getCode().equals(ApiError.COMMIT_UNKNOWN);
+                if (attempt == maxAttemptCount || !isTransient || !isSafe) {
                     throw failure;
                 }
                 waitBeforeRetry(attempt, retryAfterMs, failure);

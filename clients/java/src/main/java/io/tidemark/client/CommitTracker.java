@@ -15,6 +15,11 @@ final class CommitTracker {
         commitTimestamps.accumulateAndGet(getSlot(collection), commitTs, Math::max);
     }
 
+    /** Does nothing if a later commit has been recorded. */
+    void forgetCommit(String collection, long commitTs) {
+        commitTimestamps.compareAndSet(getSlot(collection), commitTs, 0);
+    }
+
     /** Returns 0 before the first commit. */
     long getLastCommitTs(String collection) {
         return commitTimestamps.get(getSlot(collection));

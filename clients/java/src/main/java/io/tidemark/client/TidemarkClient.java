@@ -70,8 +70,7 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** Creates a collection; succeeds if it exists with these settings. */
     public void createCollection(String collection, CollectionSettings settings) {
-        writes.waitForCollectionChanges(formatPath(collection, ""));
-        executeRepeatable("PUT", formatPath(collection, ""), settings, JsonNode.class);
+        writes.commitState("PUT", formatPath(collection, ""), settings, JsonNode.class);
     }
 
     public CollectionInfo getCollection(String collection) {
@@ -185,7 +184,7 @@ public final class TidemarkClient implements AutoCloseable {
                 minTs == 0 ? request : request.withMinTs(minTs),
                 timeoutMs,
                 true);
-        return transport.executeCall(call, SearchResponse.class);
+        return executeRead(collection, minTs, call, SearchResponse.class);
     }
 
     /** Returns the pages of a search, all at one snapshot. Each page is fetched when the iteration reaches it. */
@@ -202,7 +201,9 @@ public final class TidemarkClient implements AutoCloseable {
 
     public GetResponse getDocuments(String collection, GetRequest request) {
         long minTs = raiseMinTs(collection, request.minTs(), request.snapshotTs(), null);
-        return transport.executeCall(
+        return executeRead(
+                collection,
+                minTs,
                 new Call(
                         "POST",
                         formatPath(collection, "/get"),
@@ -215,7 +216,9 @@ public final class TidemarkClient implements AutoCloseable {
     /** Returns one page of all documents. */
     public ScanResponse scan(String collection, ScanRequest request) {
         long minTs = raiseMinTs(collection, request.minTs(), request.snapshotTs(), request.cursor());
-        return transport.executeCall(
+        return executeRead(
+                collection,
+                minTs,
                 new Call(
                         "POST",
                         formatPath(collection, "/scan"),
@@ -229,6 +232,23 @@ public final class TidemarkClient implements AutoCloseable {
     public Iterable<ScanResponse> scanPages(String collection, ScanRequest request) {
         return () -> new PageIterator<>(
                 request.cursor(), cursor -> scan(collection, request.withCursor(cursor)), ScanResponse::nextCursor);
+    }
+
+    /**
+     * If a restore has undone the commit at {@code addedMinTs}, one read reports that, and later ones no longer ask for it.
+     *
+     * @param addedMinTs the result of {@link #raiseMinTs}
+     */
+    private <T> T executeRead(String collection, long addedMinTs, Call call, Class<T> responseType) {
+        try {
+            return transport.executeCall(call, responseType);
+        } catch (TidemarkClientException failure) {
+            if (failure.getCode().equals("snapshot_expired")
+                    && failure.getError().message().startsWith("min_ts ")) {
+                commits.forgetCommit(collection, addedMinTs);
+            }
+            throw failure;
+        }
     }
 
     /** Returns the {@code min_ts} that makes a read see this client's writes, or 0 to send the read unchanged. */
@@ -293,12 +313,12 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** Makes the pin expire {@code ttl} from now. */
     public Pin renewPin(String pinId, Duration ttl) {
-        return executeRepeatable(
+        return writes.commitState(
                 "PUT", "/v1/pins/" + encodeSegment(pinId), new PinRequest(ttl.toMillis(), null, null), Pin.class);
     }
 
     public void releasePin(String pinId) {
-        executeRepeatable("DELETE", "/v1/pins/" + encodeSegment(pinId), null, JsonNode.class);
+        writes.commitState("DELETE", "/v1/pins/" + encodeSegment(pinId), null, JsonNode.class);
     }
 
     public List<Pin> listPins() {
@@ -345,26 +365,26 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** Pauses or resumes flushes and merges. */
     public void setIndexingPaused(boolean paused) {
-        executeRepeatable("POST", "/v1/admin/indexing", Map.of("paused", paused), JsonNode.class);
+        writes.commitState("POST", "/v1/admin/indexing", Map.of("paused", paused), JsonNode.class);
     }
 
     /** Starts moving a node's partitions to other nodes, or lets it take partitions again. */
     public void setNodeDraining(String node, boolean draining) {
-        executeRepeatable("POST", "/v1/admin/drain", Map.of("node", node, "draining", draining), JsonNode.class);
+        writes.commitState("POST", "/v1/admin/drain", Map.of("node", node, "draining", draining), JsonNode.class);
     }
 
     /** Sets the readers that each partition has in each lane. Null keeps a lane's count. */
     public void setReplicaCounts(@Nullable Integer keywordCount, @Nullable Integer vectorCount) {
-        executeRepeatable("POST", "/v1/admin/replicas", new ReplicaCounts(keywordCount, vectorCount), JsonNode.class);
+        writes.commitState("POST", "/v1/admin/replicas", new ReplicaCounts(keywordCount, vectorCount), JsonNode.class);
     }
 
     public void setLogShardCount(int shardCount) {
-        executeRepeatable("POST", "/v1/admin/log-shards", Map.of("count", shardCount), JsonNode.class);
+        writes.commitState("POST", "/v1/admin/log-shards", Map.of("count", shardCount), JsonNode.class);
     }
 
     /** Raises the cluster's partition count. Existing collections keep their partitions. */
     public void setPartitionCount(int partitionCount) {
-        executeRepeatable("POST", "/v1/admin/partitions", Map.of("count", partitionCount), JsonNode.class);
+        writes.commitState("POST", "/v1/admin/partitions", Map.of("count", partitionCount), JsonNode.class);
     }
 
     /**
@@ -373,7 +393,7 @@ public final class TidemarkClient implements AutoCloseable {
      * @return the names of the groups in which the replacement is incomplete
      */
     public List<String> replaceMember(String oldAddress, String newAddress) {
-        return executeRepeatable(
+        return writes.commitState(
                         "POST",
                         "/v1/admin/replace-member",
                         Map.of("old", oldAddress, "new", newAddress),

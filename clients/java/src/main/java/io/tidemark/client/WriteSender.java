@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -20,7 +19,8 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Sends writes so that one with an unknown outcome, which a paused broker or a proxy may still hold, cannot undo a later
  * one. Every write has a {@code commit_deadline_ts}, and a later write of one of its ids waits until the cluster has passed
- * that timestamp. A drop or a replacement counts as a write of all ids of its collections.
+ * that timestamp. A drop or a replacement counts as a write of all ids of its collections. A call that sets a state, such as
+ * a creation, is ordered in the same way, but is repeated after an unknown outcome.
  *
  * <p>An error of the {@link ClusterClock} changes only the length of that wait. Thread-safe.
  */
@@ -42,7 +42,8 @@ final class WriteSender {
             @JsonProperty(required = true) @JsonAlias({"dropped_ts", "published_ts"})
             long commitTs) {}
 
-    private record DocumentKey(String path, String id) {}
+    /** @param id null for the state that {@link #commitState} sets */
+    private record DocumentKey(String path, @Nullable String id) {}
 
     private final BrokerTransport transport;
     private final ClientOptions options;
@@ -59,50 +60,72 @@ final class WriteSender {
     long commitWrite(String collectionPath, WriteRequest request) {
         String path = collectionPath + "/write";
         int timeoutMs = getTimeoutMs(request);
+        Supplier<Call> timestampCall = () -> createTimestampCall(path, timeoutMs);
         if (!pendingDeadlines.isEmpty()) {
             waitForPendingDeadlines(
                     Stream.concat(
                             streamKeys(collectionPath, request), Stream.of(new DocumentKey(collectionPath, ALL_IDS))),
-                    path,
+                    timestampCall.get(),
                     timeoutMs);
         }
-        if (request.commitDeadlineTs() != null) {
-            return recordTimestamp(transport
-                    .executeCall(createCall(path, request), CommitResponse.class)
-                    .commitTs());
+        Long ownDeadlineTs = request.commitDeadlineTs();
+        if (ownDeadlineTs != null) {
+            try {
+                return recordTimestamp(transport
+                        .executeCall(createCall(path, request), CommitResponse.class)
+                        .commitTs());
+            } catch (TidemarkClientException failure) {
+                throw failure.isOutcomeUnknown()
+                        ? addDeadline(
+                                failure,
+                                Objects.requireNonNullElse(failure.getError().commitDeadlineTs(), ownDeadlineTs))
+                        : failure;
+            }
         }
         if (clock.needsSample()) {
-            readTimestamp(path, timeoutMs);
+            readTimestamp(timestampCall.get());
         }
-        return commitWithRenewals(
+        Attempts attempts = new Attempts(
                 deadlineTs -> createCall(path, request.withCommitDeadlineTs(deadlineTs)),
                 Math.max(timeoutMs, MIN_COMMIT_WINDOW_MS),
                 () -> streamKeys(collectionPath, request));
+        return recordTimestamp(attempts.commitRequest(CommitResponse.class).commitTs());
     }
 
     /** Sends a drop or a replacement of the collections at {@code collectionPaths}, and returns its timestamp. */
     long commitCollectionChange(String method, String path, @Nullable Object body, List<String> collectionPaths) {
-        String timestampPath = formatTimestampPath(collectionPaths.getFirst());
+        Call timestampCall = createTimestampCall(formatTimestampPath(collectionPaths.getFirst()), DEFAULT_TIMEOUT_MS);
         waitForPendingDeadlines(
                 pendingDeadlines.keySet().stream().filter(key -> collectionPaths.contains(key.path())),
-                timestampPath,
+                timestampCall,
                 COLLECTION_TIMEOUT_MS);
         if (clock.needsSample()) {
-            readTimestamp(timestampPath, DEFAULT_TIMEOUT_MS);
+            readTimestamp(timestampCall);
         }
-        return commitWithRenewals(
+        Attempts attempts = new Attempts(
                 deadlineTs -> new Call(
                         method, path + "?commit_deadline_ts=" + deadlineTs, body, COLLECTION_TIMEOUT_MS, false),
                 DEFAULT_TIMEOUT_MS,
                 () -> collectionPaths.stream().map(collectionPath -> new DocumentKey(collectionPath, ALL_IDS)));
+        return recordTimestamp(attempts.commitRequest(CommitResponse.class).commitTs());
     }
 
-    /** Returns once no unanswered drop or replacement of this client can still affect the collection. */
-    void waitForCollectionChanges(String collectionPath) {
+    /** Sends a request that sets the state at {@code path}, and that has the same effect if it is repeated. */
+    <T> T commitState(String method, String path, @Nullable Object body, Class<T> responseType) {
+        DocumentKey key = new DocumentKey(path, null);
+        // With deadline 0 the request itself returns the timestamp, so that needs no other access.
+        LongFunction<Call> callFactory = deadlineTs -> new Call(
+                method,
+                path + "?commit_deadline_ts=" + deadlineTs,
+                body,
+                deadlineTs == 0 ? DEFAULT_TIMEOUT_MS : COLLECTION_TIMEOUT_MS,
+                true);
         waitForPendingDeadlines(
-                Stream.of(new DocumentKey(collectionPath, ALL_IDS)),
-                formatTimestampPath(collectionPath),
-                COLLECTION_TIMEOUT_MS);
+                Stream.of(key, new DocumentKey(path, ALL_IDS)), callFactory.apply(0), COLLECTION_TIMEOUT_MS);
+        if (clock.needsSample()) {
+            readTimestamp(callFactory.apply(0));
+        }
+        return new Attempts(callFactory, DEFAULT_TIMEOUT_MS, () -> Stream.of(key)).commitRequest(responseType);
     }
 
     /** Unlike a write, this request returns the timestamp also while the collection is missing or writes are refused. */
@@ -110,50 +133,84 @@ final class WriteSender {
         return collectionPath + "/replace?commit_deadline_ts=0";
     }
 
-    private long commitWithRenewals(LongFunction<Call> callFactory, int windowMs, Supplier<Stream<DocumentKey>> keys) {
-        for (int renewalCount = 0; ; renewalCount++) {
+    /** The attempts of one call, each with its own estimated deadline. */
+    private final class Attempts {
+        private final LongFunction<Call> callFactory;
+        private final int windowMs;
+        private final Supplier<Stream<DocumentKey>> keys;
+        /** The deadline of the attempt in flight, or 0. */
+        private long sentDeadlineTs;
+
+        private long unknownThroughTs;
+        private @Nullable TidemarkClientException unknownOutcome;
+
+        /** @param callFactory returns the request with a given {@code commit_deadline_ts} */
+        Attempts(LongFunction<Call> callFactory, int windowMs, Supplier<Stream<DocumentKey>> keys) {
+            this.callFactory = callFactory;
+            this.windowMs = windowMs;
+            this.keys = keys;
+        }
+
+        <T> T commitRequest(Class<T> responseType) {
             try {
-                return commitWithEstimatedDeadline(callFactory, windowMs, keys);
+                T response = commitWithRenewals(responseType);
+                sentDeadlineTs = 0;
+                return response;
             } catch (TidemarkClientException failure) {
-                recordTimestamp(parseLatestTs(failure));
-                if (renewalCount == MAX_DEADLINE_RENEWAL_COUNT) {
-                    throw createRefusal("the write did not commit within timeout_ms; retry, or raise it", failure);
+                // A transient refusal says nothing about an earlier attempt.
+                boolean isUnknown =
+                        failure.isOutcomeUnknown() || failure.getError().retryable();
+                throw unknownOutcome != null && isUnknown ? addDeadline(unknownOutcome, unknownThroughTs) : failure;
+            } finally {
+                // Any other exception, such as an OutOfMemoryError, leaves the outcome of its attempt unknown too.
+                long deadlineTs = Math.max(unknownThroughTs, sentDeadlineTs);
+                if (deadlineTs != 0 && options.orderWrites()) {
+                    keys.get().forEach(key -> pendingDeadlines.merge(key, deadlineTs, Math::max));
                 }
             }
         }
-    }
 
-    /** @param callFactory returns the request with a given {@code commit_deadline_ts} */
-    private long commitWithEstimatedDeadline(
-            LongFunction<Call> callFactory, int windowMs, Supplier<Stream<DocumentKey>> keys) {
-        AtomicLong sentDeadlineTs = new AtomicLong();
-        try {
-            CommitResponse response = transport.executeAttempts(
-                    () -> {
-                        sentDeadlineTs.set(clock.estimateTimestamp() + TimeUnit.MILLISECONDS.toMicros(windowMs));
-                        return callFactory.apply(sentDeadlineTs.get());
-                    },
-                    options.maxAttemptCount(),
-                    CommitResponse.class);
-            return recordTimestamp(response.commitTs());
-        } catch (TidemarkClientException failure) {
-            if (!failure.isOutcomeUnknown()) {
-                throw failure;
+        private <T> T commitWithRenewals(Class<T> responseType) {
+            for (int renewalCount = 0; ; renewalCount++) {
+                try {
+                    return transport.executeAttempts(
+                            this::startAttempt, options.maxAttemptCount(), responseType, this::recordFailure);
+                } catch (TidemarkClientException failure) {
+                    recordTimestamp(parseLatestTs(failure));
+                    if (renewalCount == MAX_DEADLINE_RENEWAL_COUNT) {
+                        throw createRefusal("the write did not commit within timeout_ms; retry, or raise it", failure);
+                    }
+                }
             }
-            ApiError error = failure.getError();
-            long deadlineTs = Objects.requireNonNullElse(error.commitDeadlineTs(), sentDeadlineTs.get());
-            if (options.orderWrites()) {
-                keys.get().forEach(key -> pendingDeadlines.merge(key, deadlineTs, Math::max));
+        }
+
+        private Call startAttempt() {
+            long deadlineTs = clock.estimateTimestamp() + TimeUnit.MILLISECONDS.toMicros(windowMs);
+            Call call = callFactory.apply(deadlineTs);
+            sentDeadlineTs = deadlineTs;
+            return call;
+        }
+
+        private void recordFailure(TidemarkClientException failure) {
+            if (failure.isOutcomeUnknown()) {
+                unknownOutcome = failure;
+                unknownThroughTs = Math.max(
+                        unknownThroughTs,
+                        Objects.requireNonNullElse(failure.getError().commitDeadlineTs(), sentDeadlineTs));
             }
-            throw new TidemarkClientException(
-                    failure.getHttpStatus(),
-                    new ApiError(error.code(), error.message(), error.retryable(), deadlineTs),
-                    failure.getCause());
+            sentDeadlineTs = 0;
         }
     }
 
-    /** @param path as in {@link #readTimestamp} */
-    private void waitForPendingDeadlines(Stream<DocumentKey> keys, String path, int timeoutMs) {
+    private static TidemarkClientException addDeadline(TidemarkClientException failure, long deadlineTs) {
+        ApiError error = failure.getError();
+        return new TidemarkClientException(
+                failure.getHttpStatus(),
+                new ApiError(error.code(), error.message(), error.retryable(), deadlineTs),
+                failure.getCause());
+    }
+
+    private void waitForPendingDeadlines(Stream<DocumentKey> keys, Call timestampCall, int timeoutMs) {
         long deadlineTs = keys.mapToLong(key -> pendingDeadlines.getOrDefault(key, 0L))
                 .max()
                 .orElse(0);
@@ -162,9 +219,8 @@ final class WriteSender {
         }
         long endNanos = System.nanoTime()
                 + options.responseMargin().plusMillis(timeoutMs).toNanos();
-        String reason = "an earlier write, drop or replacement of these documents can still commit until timestamp "
-                + deadlineTs;
-        while (readTimestamp(path, timeoutMs) < deadlineTs) {
+        String reason = "an earlier write or change of the same target can still commit until timestamp " + deadlineTs;
+        while (readTimestamp(timestampCall) < deadlineTs) {
             if (System.nanoTime() - endNanos >= 0) {
                 throw createRefusal(reason + "; retry later", null);
             }
@@ -177,12 +233,13 @@ final class WriteSender {
         }
     }
 
-    /**
-     * Returns a timestamp that the cluster has reached, from the refusal of an empty write with deadline 0. That request
-     * commits nothing, and needs no reader and no other access than the write itself.
-     */
-    private long readTimestamp(String path, int timeoutMs) {
-        Call call = new Call("POST", path, Map.of("commit_deadline_ts", 0, "timeout_ms", timeoutMs), timeoutMs, true);
+    /** An empty write with deadline 0 commits nothing, and needs no reader and no other access than the write itself. */
+    private static Call createTimestampCall(String path, int timeoutMs) {
+        return new Call("POST", path, Map.of("commit_deadline_ts", 0, "timeout_ms", timeoutMs), timeoutMs, true);
+    }
+
+    /** Returns a timestamp that the cluster has reached, from the refusal of {@code call}, whose deadline is 0. */
+    private long readTimestamp(Call call) {
         try {
             // The additional attempt keeps one lost response from costing the write its only attempt.
             int attemptCount = Math.max(2, options.maxAttemptCount());

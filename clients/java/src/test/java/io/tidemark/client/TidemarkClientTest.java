@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +34,7 @@ class TidemarkClientTest {
 
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
     private final List<String> requestBodies = new CopyOnWriteArrayList<>();
+    private final List<String> requestQueries = new CopyOnWriteArrayList<>();
     private final List<String> requestMethods = new CopyOnWriteArrayList<>();
     /** The answers to reads of the cluster's timestamp, which are 1 once the queue is empty. */
     private final Queue<Long> timestamps = new ConcurrentLinkedQueue<>();
@@ -48,10 +50,13 @@ class TidemarkClientTest {
             try (exchange) {
                 String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
                 Reply reply;
-                if (body.contains("\"commit_deadline_ts\":0")) {
+                if (body.contains("\"commit_deadline_ts\":0")
+                        || "commit_deadline_ts=0"
+                                .equals(exchange.getRequestURI().getQuery())) {
                     reply = createDeadlineRefusal(Objects.requireNonNullElse(timestamps.poll(), 1L));
                 } else {
                     requestBodies.add(body);
+                    requestQueries.add(Objects.toString(exchange.getRequestURI().getQuery(), ""));
                     reply = replies.remove();
                 }
                 requestMethods.add(exchange.getRequestMethod());
@@ -84,6 +89,70 @@ class TidemarkClientTest {
         assertThatThrownBy(() -> client.checkChangesReadable("c", 1)).hasMessageContaining("a loss");
 
         assertThat(requestMethods).containsExactly("HEAD", "HEAD", "GET");
+    }
+
+    @Test
+    void aLaterCallWaitsForTheUnansweredAttemptOfARepeatedOne() {
+        String pin = "{\"pin_id\": \"p\", \"snapshot_ts\": 1, \"expires_ts\": 2, \"dropped_ts\": 1}";
+        Map<Runnable, Runnable> laterCallsByRepeatedCall = Map.of(
+                () -> client.createCollection("c"), () -> client.deleteCollection("c"),
+                () -> client.renewPin("p", Duration.ofHours(1)), () -> client.releasePin("p"),
+                () -> client.setIndexingPaused(true), () -> client.setIndexingPaused(false),
+                () -> client.setNodeDraining("n", true), () -> client.setNodeDraining("n", false),
+                () -> client.setReplicaCounts(2, 2), () -> client.setReplicaCounts(1, 1));
+        laterCallsByRepeatedCall.forEach((repeatedCall, laterCall) -> {
+            requestQueries.clear();
+            replies.addAll(List.of(new Reply(0, ""), new Reply(200, pin), new Reply(200, pin)));
+            repeatedCall.run();
+            assertThat(requestQueries.getFirst()).startsWith("commit_deadline_ts=");
+            long deadlineTs = Long.parseLong(requestQueries.getFirst().substring("commit_deadline_ts=".length()));
+            timestamps.addAll(List.of(deadlineTs - 1, deadlineTs));
+
+            laterCall.run();
+
+            assertThat(timestamps).isEmpty();
+        });
+    }
+
+    @Test
+    void aRefusalDoesNotHideTheUnknownOutcomeOfAnEarlierAttempt() {
+        replies.add(new Reply(504, createError(504, "commit_unknown").body().replace("true", "false")));
+        replies.addAll(
+                Collections.nCopies(ClientOptions.DEFAULT.maxAttemptCount() - 1, createError(503, "unavailable")));
+
+        assertThatThrownBy(() -> client.createCollection("c"))
+                .isInstanceOfSatisfying(
+                        TidemarkClientException.class,
+                        failure -> assertThat(failure.isOutcomeUnknown()).isTrue());
+        assertThat(replies).isEmpty();
+    }
+
+    @Test
+    void anUnansweredWriteReportsItsOwnDeadline() {
+        replies.add(new Reply(0, ""));
+
+        assertThatThrownBy(() -> client.write("c", WRITE.withCommitDeadlineTs(12)))
+                .isInstanceOfSatisfying(
+                        TidemarkClientException.class,
+                        failure -> assertThat(failure.getError().commitDeadlineTs())
+                                .isEqualTo(12));
+    }
+
+    @Test
+    void reportsAnUndoneWriteOnceAndThenReadsWithoutIt() {
+        replies.addAll(List.of(
+                new Reply(200, "{\"commit_ts\": 7}"),
+                new Reply(
+                        410,
+                        "{\"error\": {\"code\": \"snapshot_expired\", \"message\": \"min_ts 7\", \"retryable\": false}}"),
+                new Reply(200, "{\"snapshot_ts\": 9, \"documents\": []}")));
+        client.write("c", WRITE);
+
+        assertThatThrownBy(() -> client.getDocuments("c", GetRequest.of(List.of("a"))))
+                .hasMessageContaining("min_ts 7");
+        client.getDocuments("c", GetRequest.of(List.of("a")));
+
+        assertThat(requestBodies.getLast()).doesNotContain("min_ts");
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Epochs;
+import io.tidemark.api.cluster.RunningTime;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.PartitionManifest;
@@ -91,7 +92,7 @@ public final class CheckpointWriter {
         // After a failure, either checkpoint can be the newest.
         written = null;
         Checkpoints.writeCheckpoint(store, ts, checkpoint, scratchDirectory);
-        expiredBeforeTs = Math.min(writtenTs, ts - RETENTION_MICROS);
+        expiredBeforeTs = Math.min(writtenTs, RunningTime.fromView(view).subtractAge(ts, RETENTION_MICROS));
         written = checkpoint;
         writtenTs = ts;
     }

@@ -8,8 +8,12 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Replay one seed with {@code -Dsimulation.firstSeed=N -Dsimulation.seedCount=1}. */
@@ -38,13 +42,35 @@ class ControllerSimulationTest {
     }
 
     @Test
+    void publicationsLoseNoWriteUnderRandomFaults() {
+        long firstSeed = Long.getLong("simulation.firstSeed", 0);
+        long seedCount = Long.getLong("simulation.seedCount", 500);
+        List<CollectionModel> models = LongStream.range(firstSeed, firstSeed + seedCount)
+                .mapToObj(seed -> runSeed(seed, ControllerSimulationTest::runPublications))
+                .toList();
+        if (seedCount >= 100) {
+            assertThat(Stream.<Predicate<CollectionModel>>of(
+                                    model -> model.reindexCount > 0,
+                                    model -> model.salvageCount > 0,
+                                    model -> model.recoveryCount > 0)
+                            .map(hasEvent -> models.stream().filter(hasEvent).count()))
+                    .as("runs with reindexes, salvages, recoveries")
+                    .allMatch(count -> count > seedCount / 4);
+        }
+    }
+
+    @Test
     void seedDeterminesRun() {
         assertThat(runSimulation(7)).isEqualTo(runSimulation(7));
     }
 
     private static StateSnapshot runSimulation(long seed) {
+        return runSeed(seed, ControllerSimulationTest::runScenario);
+    }
+
+    private static <T> T runSeed(long seed, Function<Scheduler, T> scenario) {
         try {
-            return runScenario(new Scheduler(seed));
+            return scenario.apply(new Scheduler(seed));
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("Seed " + seed + " failed: " + e.getMessage(), e);
         }
@@ -98,6 +124,27 @@ class ControllerSimulationTest {
         scheduler.runFor(200_000);
         Invariants.checkInvariant("CommandsSucceedAfterFaults", replyCount.get() == nodes.size());
         return invariants.getLatestState();
+    }
+
+    private static CollectionModel runPublications(Scheduler scheduler) {
+        RandomGenerator random = scheduler.getRandom();
+        Invariants invariants = new Invariants(scheduler);
+        CollectionModel model = new CollectionModel();
+        invariants.entryListener = model::observeEntry;
+        SimulatedGroup group = new SimulatedGroup(scheduler, invariants, SNAPSHOT_INTERVAL_ENTRY_COUNT);
+        List<SimulatedNode> nodes = IntStream.range(0, 3)
+                .mapToObj(index -> new SimulatedNode("node-" + index, List.of("log"), scheduler, group, invariants))
+                .toList();
+        PublicationWorkload workload = new PublicationWorkload(nodes, scheduler, invariants, model);
+        scheduler.runFor(1_200_000);
+
+        scheduler.repeatAction(() -> random.nextLong(random.nextBoolean() ? 50_000 : 800_000), workload::writeDocument);
+        scheduler.repeatAction(() -> random.nextLong(800_000), workload::startCommand);
+        scheduler.repeatAction(() -> 200_000, workload::reportShard);
+        scheduler.repeatAction(
+                () -> random.nextLong(1_500_000), () -> injectFault(random, group, nodes.get(random.nextInt(3))));
+        scheduler.runFor(8_000_000);
+        return model;
     }
 
     private static void injectFault(RandomGenerator random, SimulatedGroup group, SimulatedNode node) {

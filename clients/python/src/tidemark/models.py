@@ -27,6 +27,7 @@ class CollectionInfo(TypedDict):
     vector_dimensions: NotRequired[int]
     version_unit: NotRequired[VersionUnit]
     created_ts: int
+    identity_ts: int
     published_ts: NotRequired[int]
     origin: NotRequired[str]
     document_count: int

@@ -87,6 +87,19 @@ class CollectionDropTest extends BrokerFixture {
                 .isEqualTo(latestTs + 15);
     }
 
+    @Test
+    void dropWithoutAReplyTakesNoSwitchOfTheNameForItsOwnEffect() {
+        long nextId = controller.createCollection("next", 1).getId();
+
+        Response response = dropWithoutReply(() -> {
+            controller.commandAction = () -> {};
+            controller.publishCollection("next", "tickets");
+        });
+
+        assertThat(response.requireSuccess().get("dropped_ts").asLong()).isEqualTo(controller.getDroppedTs(nextId));
+        sendRequest("GET", TICKETS, null).requireError(404, "collection_not_found");
+    }
+
     private Response dropWithoutReply(Runnable action) {
         controller.commandAction = () -> {
             action.run();

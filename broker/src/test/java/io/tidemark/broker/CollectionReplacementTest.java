@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.PublishCollection;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +113,51 @@ class CollectionReplacementTest extends BrokerFixture {
                     controller.advanceTimestamp(5_000_000);
                 })
                 .requireError(504, "commit_unknown");
+    }
+
+    @Test
+    void replacementFollowsASwitchOfItsSource() {
+        long copyId = controller.createCollection("copy", 1).getId();
+        controller.commandAction = () -> {
+            controller.commandAction = () -> {};
+            controller.publishCollection("copy", "next");
+            throw new TidemarkException(ErrorCode.COLLECTION_NOT_FOUND, "The source's id does not exist");
+        };
+
+        sendReplacement("tickets", "next").requireSuccess();
+
+        assertThat(controller.findCollection("tickets").getId()).isEqualTo(copyId);
+    }
+
+    @Test
+    void replacementCarriesItsConditionsToTheController() {
+        sendRequest(
+                        "POST",
+                        TICKETS + "/replace",
+                        Map.of("source", "next", "if_identity_ts", 5, "if_unchanged_after_ts", oldTs))
+                .requireSuccess();
+
+        assertThat(controller.commands.getLast().getPublishCollection())
+                .extracting(PublishCollection::getIfIdentityTs, PublishCollection::getIfUnchangedAfterTs)
+                .containsExactly(5L, oldTs);
+    }
+
+    @Test
+    void refusesAConditionThatCouldNeverFail() {
+        for (String condition : List.of("\"if_identity_ts\": null", "\"if_unchanged_after_ts\": 9000000000000000")) {
+            sendRequest("POST", TICKETS + "/replace", "{\"source\": \"next\", " + condition + "}")
+                    .requireError(400, "invalid_request");
+        }
+    }
+
+    @Test
+    void reindexedCollectionShowsTheTimestampsOfItsOriginal() {
+        controller.putCollection(controller.findCollection("tickets").toBuilder()
+                .setOriginalCreatedTs(3)
+                .setOriginalIdentityTs(5)
+                .build());
+
+        assertThat(sendRequest("GET", TICKETS, null).raw().body()).contains("\"created_ts\":3,\"identity_ts\":5,");
     }
 
     private Response replaceWithoutReply(Runnable action) {

@@ -30,6 +30,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,6 +63,7 @@ public class FakeController implements ControllerClient, ClusterView {
     private final FakeSequencer sequencer;
     private final FakeManifests manifests;
     private final Map<String, Collection> collections = new ConcurrentHashMap<>();
+    private final Set<Long> replacedIds = ConcurrentHashMap.newKeySet();
     private final Map<Long, Long> droppedTimestamps = new ConcurrentHashMap<>();
     private final Map<Long, List<Long>> publishedTimestamps = new ConcurrentHashMap<>();
     private final Map<String, Long> dropTsByName = new ConcurrentHashMap<>();
@@ -167,6 +169,7 @@ public class FakeController implements ControllerClient, ClusterView {
         dropTsByName.put(sourceName, ts);
         Collection predecessor = collections.put(name, published);
         if (predecessor != null) {
+            replacedIds.add(predecessor.getId());
             droppedTimestamps.put(predecessor.getId(), ts);
         }
         advanceTimestamp(1);
@@ -333,6 +336,11 @@ public class FakeController implements ControllerClient, ClusterView {
     @Override
     public boolean isCollectionDropped(long collectionId) {
         return droppedTimestamps.containsKey(collectionId);
+    }
+
+    @Override
+    public boolean isCollectionReplaced(long collectionId) {
+        return replacedIds.contains(collectionId);
     }
 
     @Override

@@ -44,6 +44,11 @@ public interface ClusterView {
     /** Returns the timestamp of a drop, or 0 if there was none within the log retention. */
     long getDroppedTs(long collectionId);
 
+    /** Returns true if the drop that {@link #getDroppedTs} has returned was the publication of another collection under its name. */
+    default boolean isCollectionReplaced(long collectionId) {
+        return false;
+    }
+
     /** Returns when the collection was published within the log retention, ascending. It may be dropped by now. */
     default List<Long> listPublishedTimestamps(long collectionId) {
         return List.of();

@@ -6,6 +6,7 @@ import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.CollectionIdentity;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
@@ -106,16 +107,17 @@ public final class CollectionService {
     /**
      * Gives {@code source} the name {@code name} at one timestamp. As with {@link #dropCollection}, any refusal but {@code
      * commit_unknown} means that this call changes nothing.
+     *
+     * @param conditions has the fields that describe the predecessor
      */
     public Collection publishCollection(
-            Collection source, String name, boolean dropsPredecessor, long clientDeadlineTs, Deadline deadline) {
+            Collection source, String name, PublishCollection conditions, long clientDeadlineTs, Deadline deadline) {
         long commitDeadlineTs = Commands.computeCommitDeadline(controller.getView(), clientDeadlineTs, deadline);
         Command command = Command.newBuilder()
-                .setPublishCollection(PublishCollection.newBuilder()
+                .setPublishCollection(conditions.toBuilder()
                         .setCollectionId(source.getId())
                         .setSourceName(source.getName())
                         .setName(name)
-                        .setDropsPredecessor(dropsPredecessor)
                         .setCommitDeadlineTs(commitDeadlineTs))
                 .build();
         try {
@@ -128,7 +130,7 @@ public final class CollectionService {
             }
             throw new CommitUnknownException(
                     "The controller did not confirm that '" + source.getName() + "' with created_ts "
-                            + source.getCreatedTs()
+                            + CollectionIdentity.getFirstCreatedTs(source)
                             + " took the name '" + name
                             + "'. That commits at or before commit_deadline_ts, or never; GET the collection to find out",
                     commitDeadlineTs);
@@ -171,6 +173,10 @@ public final class CollectionService {
             // Read first, so that the view has every drop through it.
             long latestTs = view.getLatestCut().getTs();
             long droppedTs = view.getDroppedTs(collection.getId());
+            if (droppedTs != 0 && view.isCollectionReplaced(collection.getId())) {
+                // The name was never missing, and this command can no longer commit.
+                throw createNotFoundFailure(collection.getName());
+            }
             if (droppedTs != 0) {
                 return droppedTs;
             }
@@ -179,7 +185,7 @@ public final class CollectionService {
             }
             throw new CommitUnknownException(
                     "The controller did not confirm the drop of collection '" + collection.getName()
-                            + "' with created_ts " + collection.getCreatedTs()
+                            + "' with identity_ts " + CollectionIdentity.getIdentityTs(collection)
                             + ". It commits at or before commit_deadline_ts, or never; GET the collection to find out",
                     commitDeadlineTs);
         }

@@ -5,6 +5,7 @@ import io.tidemark.api.AnalyzerRevisions;
 import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.CollectionIdentity;
 import io.tidemark.api.log.LogClient.Change;
 import io.tidemark.api.log.LogClient.ChangePage;
 import io.tidemark.api.proto.Collection;
@@ -81,7 +82,8 @@ public final class Responses {
         return json -> {
             json.writeStringProperty("name", collection.getName());
             json.writeNumberProperty("partitions", collection.getPartitionCount());
-            json.writeNumberProperty("created_ts", collection.getCreatedTs());
+            json.writeNumberProperty("created_ts", CollectionIdentity.getFirstCreatedTs(collection));
+            json.writeNumberProperty("identity_ts", CollectionIdentity.getIdentityTs(collection));
             if (collection.getPublishedTs() != 0) {
                 json.writeNumberProperty("published_ts", collection.getPublishedTs());
             }

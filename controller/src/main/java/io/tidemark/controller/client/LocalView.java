@@ -18,6 +18,7 @@ import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.controller.placement.PlacementDifferences;
+import io.tidemark.controller.proto.CollectionDrop;
 import io.tidemark.controller.proto.CollectionPublication;
 import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.ViewUpdate;
@@ -47,7 +48,7 @@ final class LocalView implements ClusterView {
 
     private final Map<String, Collection> collectionsByName = new ConcurrentHashMap<>();
     private final Map<Long, Collection> collectionsById = new ConcurrentHashMap<>();
-    private final Map<Long, Long> droppedTsById = new ConcurrentHashMap<>();
+    private final Map<Long, CollectionDrop> dropsById = new ConcurrentHashMap<>();
     private final Map<Long, List<Long>> publishedTimestampsById = new ConcurrentHashMap<>();
     private final Map<Integer, PartitionManifest> manifests = new ConcurrentHashMap<>();
     private final Set<Integer> damagedPartitions = ConcurrentHashMap.newKeySet();
@@ -181,7 +182,7 @@ final class LocalView implements ClusterView {
         if (update.getCollectionsCount() > 0 || update.getDropsCount() > 0 || update.getIsCatalogComplete()) {
             catalogSnapshot = null;
         }
-        update.getDropsList().forEach(drop -> droppedTsById.put(drop.getCollectionId(), drop.getTs()));
+        update.getDropsList().forEach(drop -> dropsById.put(drop.getCollectionId(), drop));
         for (CollectionPublication publication : update.getPublicationsList()) {
             long collectionId = publication.getCollectionId();
             publishedTimestampsById.put(
@@ -213,7 +214,7 @@ final class LocalView implements ClusterView {
         nextCollectionId = update.getNextCollectionId();
         if (dropsExpiredTs != update.getDropsExpiredTs()) {
             dropsExpiredTs = update.getDropsExpiredTs();
-            droppedTsById.values().removeIf(droppedTs -> droppedTs <= dropsExpiredTs);
+            dropsById.values().removeIf(drop -> drop.getTs() <= dropsExpiredTs);
             publishedTimestampsById.values().removeIf(timestamps -> timestamps.getLast() <= dropsExpiredTs);
         }
     }
@@ -308,7 +309,16 @@ final class LocalView implements ClusterView {
 
     @Override
     public long getDroppedTs(long collectionId) {
-        return droppedTsById.getOrDefault(collectionId, 0L);
+        return dropsById
+                .getOrDefault(collectionId, CollectionDrop.getDefaultInstance())
+                .getTs();
+    }
+
+    @Override
+    public boolean isCollectionReplaced(long collectionId) {
+        return dropsById
+                .getOrDefault(collectionId, CollectionDrop.getDefaultInstance())
+                .getIsReplaced();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.tidemark.broker.api.admin;
 
 import com.google.common.base.Utf8;
 import io.tidemark.api.proto.CreateCollection;
+import io.tidemark.api.proto.PublishCollection;
 import io.tidemark.broker.json.JsonInput;
 import java.time.Duration;
 
@@ -55,19 +56,23 @@ public final class PublishParser {
     public static Replacement parseReplacement(byte[] body) {
         return JsonInput.parseOptionalBody(body, input -> {
             String sourceName = null;
-            boolean dropsPredecessor = true;
+            PublishCollection.Builder conditions =
+                    PublishCollection.newBuilder().setDropsPredecessor(true);
             for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
                 switch (name) {
                     case "source" -> sourceName = input.readString();
-                    case "if_absent" -> dropsPredecessor = input.isNull() || !input.readBoolean();
-                    default -> throw input.refuseField("source or if_absent");
+                    case "if_absent" -> conditions.setDropsPredecessor(input.isNull() || !input.readBoolean());
+                    case "if_identity_ts" -> conditions.setIfIdentityTs(input.readInteger(0, JsonInput.MAX_TIMESTAMP));
+                    case "if_unchanged_after_ts" ->
+                        conditions.setIfUnchangedAfterTs(input.readInteger(0, JsonInput.MAX_TIMESTAMP));
+                    default -> throw input.refuseField("source, if_absent, if_identity_ts or if_unchanged_after_ts");
                 }
             }
             if (sourceName == null) {
                 throw JsonInput.createFailure(
                         "'source' is required; pass the name of the collection that takes this name");
             }
-            return new Replacement(sourceName, dropsPredecessor);
+            return new Replacement(sourceName, conditions.build());
         });
     }
 
@@ -75,5 +80,5 @@ public final class PublishParser {
         return input.readOptionalLong(1, MAX_TTL_MS).orElse(DEFAULT_TTL_MS);
     }
 
-    public record Replacement(String sourceName, boolean dropsPredecessor) {}
+    public record Replacement(String sourceName, PublishCollection conditions) {}
 }

@@ -6,12 +6,14 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.CreateCollection;
+import io.tidemark.api.proto.PublishCollection;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.catalog.Commands;
 import io.tidemark.broker.http.Exchange;
 import io.tidemark.broker.http.JsonRoute;
 import io.tidemark.broker.http.Method;
 import io.tidemark.broker.json.JsonBody;
+import io.tidemark.broker.json.JsonInput;
 import io.tidemark.broker.json.Responses;
 import io.tidemark.broker.search.ReadOpener;
 import io.tidemark.query.Deadline;
@@ -56,11 +58,8 @@ public record PublishRoutes(ClusterView view, CollectionService collections, Rea
         exchange.checkCollectionAccess(sourceName);
         Deadline deadline = exchange.createChangeDeadline();
         try {
-            Collection source = collections.getCurrentCollection(sourceName, deadline);
-            // Otherwise the searches of the name would wait for the readers to index the source's last writes.
-            opener.awaitIndexed(source, deadline);
-            return Responses.describeCollection(collections.publishCollection(
-                    source, name, request.dropsPredecessor(), commitDeadlineTs, deadline));
+            return Responses.describeCollection(
+                    publishSource(sourceName, name, request.conditions(), commitDeadlineTs, deadline));
         } catch (TidemarkException e) {
             // An earlier attempt, whose response was lost, may have published the source.
             Collection published = collections.findPublished(name, sourceName);
@@ -68,6 +67,33 @@ public record PublishRoutes(ClusterView view, CollectionService collections, Rea
                 throw e;
             }
             return Responses.describeCollection(published);
+        }
+    }
+
+    /** Resolves {@code sourceName} again if a reindex or a replacement switches it meanwhile. */
+    private Collection publishSource(
+            String sourceName, String name, PublishCollection conditions, long commitDeadlineTs, Deadline deadline) {
+        Collection source = collections.getCurrentCollection(sourceName, deadline);
+        long latestTs = view.getLatestCut().getTs();
+        if (conditions.getIfUnchangedAfterTs() > latestTs) {
+            throw JsonInput.createFailure("'if_unchanged_after_ts' is " + conditions.getIfUnchangedAfterTs()
+                    + ", which is above the latest timestamp " + latestTs);
+        }
+        while (true) {
+            try {
+                // Otherwise the searches of the name would wait for the readers to index the source's last writes.
+                opener.awaitIndexed(source, deadline);
+                return collections.publishCollection(source, name, conditions, commitDeadlineTs, deadline);
+            } catch (TidemarkException e) {
+                if (e.getCode() != ErrorCode.COLLECTION_NOT_FOUND) {
+                    throw e;
+                }
+                long previousId = source.getId();
+                source = collections.getCurrentCollection(sourceName, deadline);
+                if (!view.isCollectionReplaced(previousId)) {
+                    throw e;
+                }
+            }
         }
     }
 }

@@ -1,10 +1,9 @@
 package io.tidemark.clustertests;
 
+import static io.tidemark.clustertests.BrokerProxy.sendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.client.Document;
 import io.tidemark.client.GetRequest;
@@ -13,13 +12,9 @@ import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,9 +31,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports whose writes a proxy intercepts. */
 class InterruptedImportTest {
-    private static final HttpClient HTTP =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-
     @TempDir
     static Path directory;
 
@@ -139,42 +131,9 @@ class InterruptedImportTest {
     /** A write of rows for which {@code isWithheld} is true gets a proxy's 504, and does not reach the broker. */
     private static CommandResult importThroughProxy(Predicate<HttpRequest> isWithheld, String... arguments)
             throws IOException {
-        HttpServer proxy = HttpServer.create(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                0,
-                "/",
-                exchange -> forwardRequest(exchange, isWithheld));
-        proxy.start();
-        try {
-            return CommandResult.runCommand(
-                    URI.create("http://localhost:" + proxy.getAddress().getPort()), "import", arguments);
-        } finally {
-            proxy.stop(0);
-        }
-    }
-
-    private static void forwardRequest(HttpExchange exchange, Predicate<HttpRequest> isWithheld) throws IOException {
-        try (exchange) {
-            byte[] body = exchange.getRequestBody().readAllBytes();
-            HttpRequest request = HttpRequest.newBuilder(
-                            cluster.getBrokers().getFirst().resolve(exchange.getRequestURI()))
-                    .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body))
-                    .build();
-            if (new String(body, StandardCharsets.UTF_8).contains("\"upserts\":[{") && isWithheld.test(request)) {
-                exchange.sendResponseHeaders(504, -1);
-                return;
-            }
-            HttpResponse<byte[]> response = sendRequest(request);
-            if (request.method().equals("HEAD")) {
-                exchange.sendResponseHeaders(response.statusCode(), -1);
-                return;
-            }
-            exchange.sendResponseHeaders(response.statusCode(), 0);
-            exchange.getResponseBody().write(response.body());
-        }
-    }
-
-    private static HttpResponse<byte[]> sendRequest(HttpRequest request) {
-        return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+        return new BrokerProxy(
+                        cluster.getBrokers().getFirst(),
+                        (request, body) -> body.contains("\"upserts\":[{") && isWithheld.test(request))
+                .runCommand("import", arguments);
     }
 }

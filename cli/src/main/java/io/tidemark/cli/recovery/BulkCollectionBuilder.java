@@ -1,6 +1,5 @@
 package io.tidemark.cli.recovery;
 
-import com.google.common.base.Preconditions;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.proto.LoadStatus;
 import io.tidemark.cli.bulk.BulkLoader;
@@ -9,6 +8,8 @@ import io.tidemark.cli.bulk.LoadRequest;
 import io.tidemark.cli.bulk.Shuffle;
 import io.tidemark.cli.bulk.TaskPool;
 import io.tidemark.client.Document;
+import io.tidemark.client.ReplaceCondition;
+import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.concurrent.Future;
 
 /** Fills the collection with a bulk load, whose worker runs on a thread of its own and waits for this builder's steps. */
 final class BulkCollectionBuilder implements CollectionBuilder, LoadInput {
+    private final TidemarkClient client;
     private final LoadRequest request;
     private final long sizeBytes;
     private final Thread worker;
@@ -29,7 +31,8 @@ final class BulkCollectionBuilder implements CollectionBuilder, LoadInput {
     private long rowCount;
     private long documentCount;
 
-    BulkCollectionBuilder(BulkLoader loader, LoadRequest request, long sizeBytes) {
+    BulkCollectionBuilder(TidemarkClient client, BulkLoader loader, LoadRequest request, long sizeBytes) {
+        this.client = client;
         this.request = request;
         this.sizeBytes = sizeBytes;
         worker = Thread.ofPlatform().daemon().name("recover-load").start(() -> {
@@ -103,8 +106,10 @@ final class BulkCollectionBuilder implements CollectionBuilder, LoadInput {
     }
 
     @Override
-    public void publishCollection(boolean replaces) throws IOException {
-        Preconditions.checkArgument(replaces == request.replaces(), "replaces differs from the load's request");
+    public void publishCollection(ReplaceCondition condition) throws IOException {
+        var _ = client.publishHiddenCollection(
+                request.collection(), awaitStep(attached).getCollection().getName(), condition);
+        // The worker finds the load published.
         publicationRequested.countDown();
         var _ = awaitStep(published);
     }

@@ -1,6 +1,7 @@
 package io.tidemark.cli.recovery;
 
 import io.tidemark.client.Document;
+import io.tidemark.client.ReplaceCondition;
 import java.io.Closeable;
 import java.io.IOException;
 
@@ -17,5 +18,6 @@ interface CollectionBuilder extends Closeable {
     /** Waits until both lanes serve all flushed rows, and throws unless the collection has every document. */
     void verifyRows() throws IOException;
 
-    void publishCollection(boolean replaces) throws IOException;
+    /** Can be repeated after a refusal. */
+    void publishCollection(ReplaceCondition condition) throws IOException;
 }

@@ -1,9 +1,11 @@
 package io.tidemark.cli.recovery;
 
 import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.client.ChangesResponse;
 import io.tidemark.client.Document;
+import io.tidemark.client.ReplaceCondition;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.index.segment.RowSource;
@@ -27,23 +29,28 @@ import org.jspecify.annotations.Nullable;
  */
 final class CollectionRecovery implements Closeable {
     private static final int CHANGE_PAGE_SIZE = 1000;
+    private static final int MAX_PUBLICATION_COUNT = 5;
 
     private final TidemarkClient client;
     private final RecoveryOptions options;
     private final Collection collection;
     private final Supplier<CollectionBuilder> builderFactory;
+    private final ReplaceCondition condition;
     private final SalvageReport report;
     private RecoveryPoint point;
     private @Nullable UnflushedChanges unflushedChanges;
     private @Nullable CollectionBuilder builder;
     private int copiedPartitionCount;
 
+    /** @param condition names the collection that had the target name when the run began */
     CollectionRecovery(
             TidemarkClient client,
             RecoveryOptions options,
             RecoveryPoint point,
             Supplier<CollectionBuilder> builderFactory,
+            ReplaceCondition condition,
             SalvageReport report) {
+        this.condition = condition;
         this.client = client;
         this.options = options;
         this.point = point;
@@ -147,8 +154,10 @@ final class CollectionRecovery implements Closeable {
         return pointTs;
     }
 
-    private void checkNoLaterWrites() {
-        var _ = readChanges(point.getLostAfterTs(), change -> {
+    /** Returns the end of the range that it has checked. */
+    @CanIgnoreReturnValue
+    private long checkNoLaterWrites() {
+        return readChanges(point.getLostAfterTs(), change -> {
             throw new UnrecoverableCollectionException(
                     "it has accepted a write during the salvage, at commit_ts " + change.commitTs()
                             + ", so it is not closed. If it needs a salvage, stop its writers and repeat the command");
@@ -181,11 +190,11 @@ final class CollectionRecovery implements Closeable {
     List<String> publishCollection() throws IOException {
         CollectionBuilder target = Objects.requireNonNull(builder);
         target.verifyRows();
-        if (unflushedChanges != null && options.getTargetName(collection).equals(collection.getName())) {
+        if (replacesOwnSource()) {
             checkNoLaterWrites();
         }
         List<String> lines = new ArrayList<>(report.finishReport());
-        target.publishCollection(options.replaces);
+        commitPublication(target);
         lines.addFirst(String.format(
                 Locale.ROOT,
                 "Recovered %,d rows of '%s'%s: every write through commit_ts %s, %s%s",
@@ -196,6 +205,30 @@ final class CollectionRecovery implements Closeable {
                 point.isSnapshot() ? "and none after it" : "and parts of those through " + point.getLostAfterTs(),
                 lines.isEmpty() ? "" : "; EXCEPT:"));
         return lines;
+    }
+
+    private boolean replacesOwnSource() {
+        return unflushedChanges != null && options.getTargetName(collection).equals(collection.getName());
+    }
+
+    /** The controller also refuses for a record that is void or may be another collection's, so the feed decides. */
+    private void commitPublication(CollectionBuilder target) throws IOException {
+        for (int count = 1; ; count++) {
+            try {
+                target.publishCollection(
+                        replacesOwnSource() ? condition.withIfUnchangedAfterTs(checkNoLaterWrites()) : condition);
+                return;
+            } catch (TidemarkClientException refusal) {
+                if (!refusal.getCode().equals("collection_exists")) {
+                    throw refusal;
+                }
+                if (!replacesOwnSource() || count == MAX_PUBLICATION_COUNT) {
+                    throw new UnrecoverableCollectionException("collection '" + options.getTargetName(collection)
+                            + "' has changed during the recovery, perhaps by another run, and stays as it is: "
+                            + refusal.getError().message());
+                }
+            }
+        }
     }
 
     static String formatTs(long ts) {

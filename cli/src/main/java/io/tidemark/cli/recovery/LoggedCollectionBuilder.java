@@ -9,6 +9,7 @@ import io.tidemark.cli.importer.StoredCollection;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.Document;
 import io.tidemark.client.HiddenCollection;
+import io.tidemark.client.ReplaceCondition;
 import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -84,8 +85,8 @@ final class LoggedCollectionBuilder implements CollectionBuilder {
     }
 
     @Override
-    public void publishCollection(boolean replaces) {
-        var _ = replaces ? hidden.publishOrReplace() : hidden.publish();
+    public void publishCollection(ReplaceCondition condition) {
+        var _ = hidden.publishIf(condition);
     }
 
     @Override

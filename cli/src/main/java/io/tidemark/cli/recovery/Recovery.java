@@ -10,19 +10,21 @@ import io.tidemark.cli.bulk.BulkLoader;
 import io.tidemark.cli.bulk.LoadRequest;
 import io.tidemark.cli.bulk.StoredFormats;
 import io.tidemark.cli.exporter.ExportLine;
-import io.tidemark.cli.importer.CollectionImport;
 import io.tidemark.cli.importer.ImportCounts;
 import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.ReplaceCondition;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.storage.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
@@ -75,9 +77,9 @@ public final class Recovery implements Closeable {
         Checkpoint checkpoint = source.getCheckpoint();
         List<RecoveryPoint> points = source.listPoints(checkpoint);
         messages.accept("Reading " + points.size() + " collections from " + source.getCheckpointKey());
-        for (RecoveryPoint point : options.replaces ? points : selectAbsentCollections(points)) {
-            unfinished.add(createRecovery(point, status.path("partition_count").asInt()));
-        }
+        selectUnrecoveredPoints(points)
+                .forEach((point, condition) -> unfinished.add(createRecovery(
+                        point, condition, status.path("partition_count").asInt())));
         boolean isOwnStore = checkpoint.getSnapshotTs() == 0
                 && checkpoint.getClusterId().equals(status.path("cluster_id").asString());
         runStep(List.copyOf(unfinished), recovery -> {
@@ -104,33 +106,36 @@ public final class Recovery implements Closeable {
         return !hasFailed;
     }
 
-    /** Skips what an interrupted run has published, and throws if any other collection exists or nothing remains. */
-    private List<RecoveryPoint> selectAbsentCollections(List<RecoveryPoint> points)
-            throws IOException, InterruptedException {
-        Set<String> recoveredNames = new ConcurrentSkipListSet<>();
-        ParallelTasks.runForEach(points, COLLECTION_THREAD_COUNT, point -> {
+    /**
+     * Skips what an interrupted run has published. Throws if nothing remains, or if any other collection exists and may not be
+     * replaced. Each point's condition names the collection that this check has seen.
+     */
+    private Map<RecoveryPoint, ReplaceCondition> selectUnrecoveredPoints(List<RecoveryPoint> points)
+            throws IOException {
+        // Unlike a GET, the listing also describes a collection that cannot be read.
+        Map<String, CollectionInfo> existingByName = client.listCollections();
+        Set<String> recoveredNames = new TreeSet<>();
+        Map<RecoveryPoint, ReplaceCondition> conditionsByPoint = new LinkedHashMap<>();
+        for (RecoveryPoint point : points) {
             String name = options.getTargetName(point.collection());
-            CollectionInfo existing = CollectionImport.findCollection(client, name);
-            if (existing != null && !formatOrigin(point).equals(existing.origin())) {
-                throw createExistsFailure(name, "");
-            } else if (existing != null) {
+            CollectionInfo existing = existingByName.get(name);
+            if (existing != null && formatOrigin(point).equals(existing.origin())) {
                 recoveredNames.add(name);
+            } else if (existing == null || options.replaces) {
+                conditionsByPoint.put(point, ReplaceCondition.ofExisting(existing));
+            } else {
+                throw new IOException("Collection '" + name + "' exists in the target cluster."
+                        + " Pass --replace to discard its documents, or --collection and --as to restore beside it");
             }
-        });
-        if (!points.isEmpty() && recoveredNames.size() == points.size()) {
-            throw createExistsFailure(
-                    recoveredNames.iterator().next(), ": an earlier run of this recovery has finished");
+        }
+        if (!points.isEmpty() && conditionsByPoint.isEmpty()) {
+            throw new IOException("Collection '" + recoveredNames.iterator().next()
+                    + "' exists in the target cluster: an earlier run of this recovery has finished. To discard its later"
+                    + " writes, drop it first, or restore beside it with --collection and --as, and then replace it");
         }
         recoveredNames.forEach(name ->
                 results.accept("Skipped '" + name + "', which an earlier run has recovered from this snapshot"));
-        return points.stream()
-                .filter(point -> !recoveredNames.contains(options.getTargetName(point.collection())))
-                .toList();
-    }
-
-    private static IOException createExistsFailure(String name, String cause) {
-        return new IOException("Collection '" + name + "' exists in the target cluster" + cause
-                + ". Pass --replace to discard its documents, or --collection and --as to restore beside it");
+        return conditionsByPoint;
     }
 
     /** Identifies the source collection, its timestamps, and whether the copy may omit documents. */
@@ -144,7 +149,8 @@ public final class Recovery implements Closeable {
                         point.getLostAfterTs());
     }
 
-    private CollectionRecovery createRecovery(RecoveryPoint point, int targetPartitionCount) {
+    private CollectionRecovery createRecovery(
+            RecoveryPoint point, ReplaceCondition condition, int targetPartitionCount) {
         Collection collection = point.collection();
         String name = options.getTargetName(collection);
         CollectionSettings settings = StoredFormats.convertSettings(collection, targetPartitionCount);
@@ -159,7 +165,8 @@ public final class Recovery implements Closeable {
                 .sorted()
                 .forEach(partition -> report.addFinding(
                         "Lost: what accept-loss of an earlier release removed from partition " + partition));
-        return new CollectionRecovery(client, options, point, () -> createBuilder(point, name, settings), report);
+        return new CollectionRecovery(
+                client, options, point, () -> createBuilder(point, name, settings), condition, report);
     }
 
     private CollectionBuilder createBuilder(RecoveryPoint point, String name, CollectionSettings settings) {
@@ -168,7 +175,10 @@ public final class Recovery implements Closeable {
         if (sizeBytes >= MIN_BULK_BYTES
                 && client.getStatusJson().path("damaged_objects").isEmpty()) {
             BulkCollectionBuilder builder = new BulkCollectionBuilder(
-                    loader, LoadRequest.forOneWorker(name, settings, options.replaces, formatOrigin(point)), sizeBytes);
+                    client,
+                    loader,
+                    LoadRequest.forOneWorker(name, settings, options.replaces, formatOrigin(point)),
+                    sizeBytes);
             try {
                 builder.awaitStart();
                 return builder;

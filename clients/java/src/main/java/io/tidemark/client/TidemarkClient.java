@@ -6,6 +6,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,6 +76,21 @@ public final class TidemarkClient implements AutoCloseable {
 
     public CollectionInfo getCollection(String collection) {
         return executeRepeatable("GET", formatPath(collection, ""), null, CollectionInfo.class);
+    }
+
+    /** Returns every collection that the key covers, by name. It needs no reader, so each count and snapshot is 0. */
+    public Map<String, CollectionInfo> listCollections() {
+        Map<String, CollectionInfo> collectionsByName = new LinkedHashMap<>();
+        for (String after = ""; after != null; ) {
+            JsonNode page = executeRepeatable("GET", "/v1/collections?limit=1000&after=" + after, null, JsonNode.class);
+            for (JsonNode collection : page.required("collections")) {
+                collectionsByName.put(
+                        collection.required("name").stringValue(),
+                        Json.MAPPER.treeToValue(collection, CollectionInfo.class));
+            }
+            after = page.required("next_after").stringValue(null);
+        }
+        return collectionsByName;
     }
 
     public CollectionUsage getUsage(String collection) {

@@ -14,7 +14,9 @@ import io.tidemark.api.proto.LoadStatus;
 import io.tidemark.api.proto.LoadTaskReport;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.PublishCollection;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.UpdateLoad;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
@@ -38,22 +40,48 @@ final class SimulatedLoad {
     private final UpdateLoad heartbeat;
     private LoadStatus status;
 
+    /** Starts a reindex of {@code source}, which must take no write until the load has ended. */
+    SimulatedLoad(
+            SimulatedController controller,
+            SimulatedStore store,
+            Path directory,
+            Random random,
+            Collection source,
+            StoreModel model) {
+        this.controller = controller;
+        this.store = store;
+        this.directory = directory;
+        Collection copy = createCollection(
+                CreateCollection.newBuilder()
+                        .setName(CollectionNames.createHiddenName(source.getName(), 0))
+                        .setIsReindexed(true),
+                random);
+        for (StoredDocument document : model.listDocuments(source.getId(), _ -> true, copy.getCreatedTs())) {
+            Operation.Builder operation = Operation.newBuilder()
+                    .setId(document.getId())
+                    .setPartition(Partitioning.getPartition(copy, document.getId(), controller.getPartitionCount()))
+                    .setIsDelete(document.getIsDeleted())
+                    .setText(document.getText());
+            if (document.hasVersion()) {
+                operation.setVersion(document.getVersion());
+            }
+            long commitTs = document.getIsDeleted() ? copy.getCreatedTs() : document.getCommitTs();
+            mutations.add(new Mutation(commitTs, copy.getId(), operation.build()));
+        }
+        heartbeat = createHeartbeat(copy);
+        status = startBuilding();
+    }
+
     /** The rows have commit timestamps from all of the cluster's past, as those of a reindex do. */
     SimulatedLoad(SimulatedController controller, SimulatedStore store, Path directory, Random random, int idCount) {
         this.controller = controller;
         this.store = store;
         this.directory = directory;
-        Collection collection = controller
-                .submitCommand(Command.newBuilder()
-                        .setCreateCollection(CreateCollection.newBuilder()
-                                .setName(CollectionNames.createHiddenName(
-                                        "l" + controller.getLatestCut().getTs(), 0))
-                                .setPartitionCount(1 + random.nextInt(controller.getPartitionCount()))
-                                .setTtlMs(Limits.LOAD_TTL_MS)
-                                .setLoadInputCount(1))
-                        .build())
-                .join()
-                .getCollection();
+        Collection collection = createCollection(
+                CreateCollection.newBuilder()
+                        .setName(CollectionNames.createHiddenName(
+                                "l" + controller.getLatestCut().getTs(), 0)),
+                random);
         for (int document :
                 random.ints(random.nextInt(2 * idCount), 0, idCount).distinct().toArray()) {
             ByteString id = FakeCluster.getId(document);
@@ -69,13 +97,50 @@ final class SimulatedLoad {
             mutations.add(new Mutation(
                     1 + random.nextLong(collection.getCreatedTs()), collection.getId(), operation.build()));
         }
-        mutations.sort(Comparator.comparingLong(Mutation::commitTs));
-        heartbeat = UpdateLoad.newBuilder()
+        heartbeat = createHeartbeat(collection);
+        status = startBuilding();
+    }
+
+    private Collection createCollection(CreateCollection.Builder command, Random random) {
+        command.setPartitionCount(1 + random.nextInt(controller.getPartitionCount()))
+                .setTtlMs(Limits.LOAD_TTL_MS)
+                .setLoadInputCount(1);
+        return controller
+                .submitCommand(Command.newBuilder().setCreateCollection(command).build())
+                .join()
+                .getCollection();
+    }
+
+    private static UpdateLoad createHeartbeat(Collection collection) {
+        return UpdateLoad.newBuilder()
                 .setCollectionId(collection.getId())
                 .setWorkerId(1)
                 .setMaxBuildCount(1)
                 .build();
-        status = submitUpdate(heartbeat);
+    }
+
+    private LoadStatus startBuilding() {
+        mutations.sort(Comparator.comparingLong(Mutation::commitTs));
+        return submitUpdate(heartbeat);
+    }
+
+    /** Runs a reindex through its switch. */
+    void finishReindex(StoreModel model) throws IOException {
+        while (status.getCollection().getIsLoading()) {
+            finishTask(model);
+        }
+        Collection copy = status.getCollection();
+        PublishCollection.Builder publication = PublishCollection.newBuilder()
+                .setCollectionId(copy.getId())
+                .setSourceName(copy.getName())
+                .setName(CollectionNames.getBaseName(copy.getName()))
+                .setDropsPredecessor(true)
+                .setCopiedThroughTs(controller.getLatestCut().getTs())
+                .setCommitDeadlineTs(Long.MAX_VALUE);
+        controller
+                .submitCommand(
+                        Command.newBuilder().setPublishCollection(publication).build())
+                .join();
     }
 
     boolean isRunning() {

@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.LogClient.Change;
 import io.tidemark.api.proto.Checkpoint;
@@ -54,6 +55,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -66,7 +68,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  *   <li>Every manifest has the model's documents and versions at every retained snapshot.
  *   <li>No damage remains if a cache or the backup has the bytes, or if the log continues a complete checkpoint.
  *   <li>A recent copy of a healthy store is completed, however slowly it was taken.
- *   <li>No earlier checkpoint loses an object during damage, and no erased row outlasts its erasure.
+ *   <li>No earlier checkpoint loses an object that the damaged collections can need, and no erased row outlasts its erasure.
  * </ol>
  *
  * <p>The system properties {@code simulation.firstSeed} and {@code simulation.seedCount} select other histories.
@@ -127,6 +129,71 @@ class StoreFaultSimulationTest {
             }
         });
         assertThat(controller.listManifests()).anyMatch(manifest -> manifest.getLoadTs() != 0);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void repairsOfReindexedRowsChangeNoSnapshot(long seed) throws IOException {
+        runHistory(seed, () -> {
+            if (random.nextInt(15) == 0) {
+                reindexCollection();
+            } else {
+                runStep();
+            }
+        });
+    }
+
+    /** The first writes leave the log, and all later ones stay in it. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void theBackupAndTheLogRepairAnEmptyStoreAfterReindexes(long seed) throws IOException {
+        startCluster(seed);
+        writeRecordsThatLeaveTheLog();
+        writeBackup();
+        reindexCollection();
+        for (int step = 0; step < 40; step++) {
+            switch (random.nextInt(8)) {
+                case 0 -> reindexCollection();
+                case 1, 2 -> commitEdit(indexer.flushPartition(random.nextInt(PARTITION_COUNT)));
+                case 3 -> mergeSegments();
+                default -> writeRecord();
+            }
+        }
+
+        store.objects.clear();
+        restartIndexer(true);
+        repairAllDamage();
+
+        assertThat(listDamagedSegments()).isEmpty();
+    }
+
+    @Test
+    void aLostSegmentHoldsNoReplacedObjectOfAnotherPartition() throws IOException {
+        startCluster(1);
+        writeRecordsThatLeaveTheLog();
+        SegmentInfo replaced = controller.getManifest(1).getSegments(0);
+        store.objects.remove(controller.getManifest(0).getSegments(0).getName() + ".rows");
+        restartIndexer(true);
+        repairAllDamage();
+        commitEdit(indexer.mergeSegments(1, new MergePolicy.Merge(List.of(replaced), true), 1));
+        runTicks(10);
+
+        assertThat(listDamagedSegments()).hasSize(1).allMatch(DamagedSegment::isLost);
+        assertThat(store.objects.keySet()).doesNotContainAnyElementsOf(ObjectKeys.listKeys(List.of(replaced)));
+    }
+
+    private void writeRecordsThatLeaveTheLog() throws IOException {
+        for (int index = 0; index < 20; index++) {
+            writeRecord();
+        }
+        long writtenTs = log.getLatestTs();
+        runTicks(45);
+        assertThat(controller.getLogTruncatedTs()).isGreaterThanOrEqualTo(writtenTs);
+    }
+
+    private void reindexCollection() throws IOException {
+        Collection source = selectElement(controller.listCollections(""));
+        new SimulatedLoad(controller, store, directory.resolve("loads"), random, source, model).finishReindex(model);
     }
 
     private void advanceLoads() throws IOException {
@@ -353,10 +420,37 @@ class StoreFaultSimulationTest {
         Set<String> keys = new TreeSet<>();
         for (String key : new TreeSet<>(Checkpoints.listKeys(store)).headSet(Checkpoints.formatKey(damageTs))) {
             keys.add(key);
-            keys.addAll(Checkpoints.listSegmentKeys(Checkpoints.readCheckpoint(store, key)));
+            Checkpoint checkpoint = Checkpoints.readCheckpoint(store, key);
+            for (SegmentObject object : listMissingOrDamagedObjects()) {
+                keys.addAll(ObjectKeys.listKeys(listRecoverySegments(checkpoint, object)));
+            }
         }
         keys.retainAll(store.objects.keySet());
         return keys;
+    }
+
+    private List<SegmentObject> listMissingOrDamagedObjects() {
+        return controller.listManifests().stream()
+                .flatMap(manifest -> SegmentObject.listObjects(manifest).stream())
+                .filter(object -> !store.objects.containsKey(object.getKey()) || object.isDamaged(controller))
+                .toList();
+    }
+
+    /** Returns the object's partition and, from a checkpoint that does not need the object, all of its live collections. */
+    private List<SegmentInfo> listRecoverySegments(Checkpoint checkpoint, SegmentObject object) {
+        List<SegmentInfo> segments =
+                new ArrayList<>(checkpoint.getManifests(object.partition()).getSegmentsList());
+        SegmentInfo damaged = Iterables.find(
+                controller.listSegments(), segment -> segment.getName().equals(object.segmentName()));
+        if (!segments.contains(damaged)) {
+            checkpoint.getManifestsList().stream()
+                    .flatMap(manifest -> manifest.getSegmentsList().stream())
+                    .filter(segment -> SegmentCollections.streamIds(segment)
+                            .anyMatch(id ->
+                                    SegmentCollections.containsId(damaged, id) && !controller.isCollectionDropped(id)))
+                    .forEach(segments::add);
+        }
+        return segments;
     }
 
     private void loseObjects() throws IOException {

@@ -137,7 +137,7 @@ final class StoreModel {
     }
 
     /** Returns the live documents and the deleted ids with a version, by id. */
-    private List<StoredDocument> listDocuments(long collectionId, IntPredicate isPartitionSelected, long snapshotTs) {
+    List<StoredDocument> listDocuments(long collectionId, IntPredicate isPartitionSelected, long snapshotTs) {
         Map<String, StoredDocument> documents = new TreeMap<>();
         for (Mutation mutation : Iterables.concat(loadedMutations, log.listMutations(0, snapshotTs))) {
             Operation operation = mutation.operation();

@@ -9,7 +9,7 @@ public final class DamagedObjectException extends IOException {
 
     private final DamagedObject finding;
 
-    DamagedObjectException(String key, String reason) {
+    public DamagedObjectException(String key, String reason) {
         super("Object " + key + " is damaged in the object store: " + reason);
         finding = DamagedObject.newBuilder().setKey(key).setReason(reason).build();
     }

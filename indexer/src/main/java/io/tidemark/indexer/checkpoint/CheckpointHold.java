@@ -2,6 +2,7 @@ package io.tidemark.indexer.checkpoint;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.Sets;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.proto.Checkpoint;
@@ -18,6 +19,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the checkpoint that was the newest at the start of each minute, and its segments, for {@link
@@ -25,7 +28,7 @@ import java.util.concurrent.TimeUnit;
  * recover} needs. Beyond {@link Settings#MAX_DENSE_COPY_HOLD}, it keeps one checkpoint of each {@link
  * Settings#SPARSE_COPY_HOLD_INTERVAL}, from whose segments the log completes a longer copy.
  *
- * <p>While damage is recorded, it also keeps every earlier checkpoint: one may be the only source for a repair or a recovery.
+ * <p>While damage is recorded, it also keeps every earlier checkpoint, with the segments that {@link DamageHold} selects.
  *
  * <p>The choice depends only on the keys and the view, so all indexers agree on it. Not thread-safe.
  */
@@ -40,7 +43,10 @@ final class CheckpointHold {
 
     private final ObjectStore store;
     private final long durationMicros;
-    private final Map<String, List<String>> segmentKeysByCheckpointKey = new HashMap<>();
+    private final Map<HeldCheckpoint, List<String>> segmentKeysByCheckpoint = new HashMap<>();
+
+    /** @param damageHold null if all of its segments are held */
+    private record HeldCheckpoint(String key, @Nullable DamageHold damageHold) {}
 
     CheckpointHold(ObjectStore store, Duration duration) {
         this.store = store;
@@ -89,24 +95,30 @@ final class CheckpointHold {
         }
     }
 
-    /** Returns the object keys of the segments of the held checkpoints. */
+    /** Returns the object keys of the held segments. */
     List<String> listSegmentKeys(ClusterView view) throws IOException {
-        Set<String> heldKeys = selectHeldKeys(Checkpoints.listKeys(store), view);
-        segmentKeysByCheckpointKey.keySet().retainAll(heldKeys);
-        for (String key : heldKeys) {
-            if (!segmentKeysByCheckpointKey.containsKey(key)) {
-                Checkpoint checkpoint = Checkpoints.readCheckpoint(store, key);
-                // A damaged checkpoint is read again, because it may be an unfinished copy.
-                if (checkpoint != null) {
-                    segmentKeysByCheckpointKey.put(
-                            key,
-                            Checkpoints.listSegmentKeys(checkpoint).stream()
-                                    .map(segmentKeyInterner::intern)
-                                    .toList());
-                }
+        List<String> keys = Checkpoints.listKeys(store);
+        Set<String> copyKeys = selectCheckpointKeys(keys, view.getLatestCut().getTs());
+        Set<String> heldKeys = selectHeldKeys(keys, view);
+        DamageHold damageHold = DamageHold.fromView(view);
+        Set<HeldCheckpoint> heldCheckpoints = Sets.union(copyKeys, heldKeys).stream()
+                .map(key -> new HeldCheckpoint(key, copyKeys.contains(key) ? null : damageHold))
+                .collect(Collectors.toSet());
+        segmentKeysByCheckpoint.keySet().retainAll(heldCheckpoints);
+        for (HeldCheckpoint held : heldCheckpoints) {
+            // A damaged checkpoint is read again, because it may be an unfinished copy.
+            Checkpoint checkpoint =
+                    segmentKeysByCheckpoint.containsKey(held) ? null : Checkpoints.readCheckpoint(store, held.key());
+            if (checkpoint != null) {
+                List<String> segmentKeys = held.damageHold() == null
+                        ? Checkpoints.listSegmentKeys(checkpoint)
+                        : damageHold.selectSegmentKeys(checkpoint);
+                segmentKeysByCheckpoint.put(
+                        held,
+                        segmentKeys.stream().map(segmentKeyInterner::intern).toList());
             }
         }
-        return segmentKeysByCheckpointKey.values().stream()
+        return segmentKeysByCheckpoint.values().stream()
                 .flatMap(List::stream)
                 .distinct()
                 .toList();

@@ -17,6 +17,7 @@ import io.tidemark.api.proto.ConfirmDeletion;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.indexer.checkpoint.CheckpointWriter;
 import io.tidemark.indexer.checkpoint.Checkpoints;
+import io.tidemark.indexer.checkpoint.DamageHold;
 import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.indexer.task.StepLoop;
 import io.tidemark.integrity.VerifiedStore;
@@ -26,6 +27,7 @@ import io.tidemark.storage.PartialDeletionException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -45,12 +47,13 @@ import org.slf4j.LoggerFactory;
  * collectors are harmless: an unused object never becomes used again.
  *
  * <p>In a store that was rolled back or restored, the garbage can be the only copy of the data. An inventory therefore
- * precedes the deletions, and while damage is recorded, all orphans and all earlier checkpoints and their objects stay.
+ * precedes the deletions, and while damage is recorded, all earlier checkpoints stay, and so does what {@link DamageHold} selects.
  */
 public final class GarbageCollector {
     private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
     private static final Duration MAX_INTERVAL = Duration.ofSeconds(5);
     private static final long ORPHAN_SCAN_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
+    private static final long POSTPONED_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int DELETION_BATCH_SIZE = 1000;
 
     private final String nodeName;
@@ -74,8 +77,10 @@ public final class GarbageCollector {
 
     private volatile boolean hasTakenOver;
     private long nextOrphanScanNanos = System.nanoTime();
-    /** Whether damage has kept the latest scan from deleting orphans. */
+    /** Whether damage has kept the latest scan from deleting some orphans. */
     private boolean isScanPostponed;
+
+    private long nextPostponedScanNanos;
     /** Whether an inventory of the current pass precedes its deletions. */
     private boolean hasPassInventory;
 
@@ -156,7 +161,9 @@ public final class GarbageCollector {
         boolean areDiscardedDeleted = steps.runStep("discarded_objects", true, this::deleteDiscardedObjects);
         steps.runStep("expired_checkpoints", isResponsible, this::deleteExpiredCheckpoints);
         steps.runStep("released_objects", isResponsible, this::deleteReleasedObjects);
-        boolean areOrphansDeleted = steps.runStep("orphan_objects", isScanDue || isScanPostponed, this::deleteOrphans);
+        boolean areOrphansDue =
+                isScanPostponed ? !isDamageRecorded() || System.nanoTime() - nextPostponedScanNanos >= 0 : isScanDue;
+        boolean areOrphansDeleted = steps.runStep("orphan_objects", areOrphansDue, this::deleteOrphans);
         steps.runStep("unfinished_uploads", isScanDue, this::abortOrphanUploads);
         if (areDiscardedDeleted && areOrphansDeleted && !isScanPostponed) {
             requestedScans.forEach(scan -> scan.completion().complete(null));
@@ -230,20 +237,14 @@ public final class GarbageCollector {
         return hasPassInventory ? selector.get() : List.of();
     }
 
-    /** Also keeps the orphans that no checkpoint names, because an operator may be copying that checkpoint last. */
     private void deleteOrphans() throws IOException {
-        isScanPostponed = true;
-        if (isDamageRecorded()) {
-            return;
-        }
         List<String> storedKeys = new ArrayList<>(store.listKeys(ObjectKeys.PREFIX));
         inventory.reportMissingObjects();
-        if (isDamageRecorded()) {
-            return;
-        }
-        isScanPostponed = false;
+        BitSet heldPartitions = DamageHold.fromView(controller.getView()).selectPartitions();
         // The view includes the edits of all finished tasks, which the state of the replying controller may lack.
         storedKeys.removeAll(listManifestKeys());
+        isScanPostponed = storedKeys.removeIf(key -> ObjectKeys.isInPartitions(key, heldPartitions));
+        nextPostponedScanNanos = System.nanoTime() + POSTPONED_SCAN_INTERVAL_NANOS;
         deleteObjects(
                 selectOrphans(
                         storedKeys,

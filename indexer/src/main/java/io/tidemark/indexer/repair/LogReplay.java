@@ -42,6 +42,11 @@ final class LogReplay {
         this.sharedPrefix = mismatchIndex < 0 ? baseSegments : baseSegments.subList(0, mismatchIndex);
     }
 
+    /** Returns the timestamp at which the replacement may begin. */
+    long getSharedThroughTs() {
+        return sharedPrefix.isEmpty() ? 0 : sharedPrefix.getLast().getThroughTs();
+    }
+
     /**
      * Writes and uploads the replacement of all current segments that the base does not share.
      *

@@ -54,6 +54,14 @@ public record PartitionRepairer(
         return ManifestEdit.getDefaultInstance();
     }
 
+    /** Returns true if the log has every change of the partition after {@code afterTs}, though none through {@code truncatedTs}. */
+    boolean isContinuedByLog(int partition, long afterTs, long truncatedTs) throws IOException {
+        // Earlier releases changed documents at loss_ts, without a log record.
+        return afterTs >= controller.getView().getManifest(partition).getLossTs()
+                && ControllerCalls.awaitResult(controller.findPartitionIdleThroughTs(partition, afterTs))
+                        >= truncatedTs;
+    }
+
     private void restoreObjects(DamagedSegment target, BackupSource backup) throws IOException {
         Path directory = builder.getCache().getDirectory(target.partition());
         for (SegmentObject object : target.listObjects()) {

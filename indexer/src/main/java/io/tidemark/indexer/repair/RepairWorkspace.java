@@ -14,7 +14,9 @@ import io.tidemark.indexer.flush.LogBuffer;
 import io.tidemark.indexer.flush.LogRangeReader;
 import io.tidemark.indexer.store.SegmentCache;
 import io.tidemark.integrity.DamagedObjectException;
+import io.tidemark.integrity.VerifiedStore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -58,14 +60,40 @@ final class RepairWorkspace implements AutoCloseable {
     private boolean tryFetchFiles(SegmentInfo segment, List<IndexComponent<?>> components) throws IOException {
         boolean isComplete = true;
         for (SegmentFile file : SegmentFiles.listRequiredFiles(segment, components)) {
-            SegmentObject object = new SegmentObject(partition, segment.getName(), file);
-            try {
-                context.store().fetchObject(object, cache.getDirectory(partition), false);
-            } catch (DamagedObjectException _) {
-                isComplete &= backup.fetchObject(object, cache.getDirectory(partition));
-            }
+            isComplete &= tryFetchObject(new SegmentObject(partition, segment.getName(), file));
         }
         return isComplete;
+    }
+
+    private boolean tryFetchObject(SegmentObject object) throws IOException {
+        try {
+            context.store().fetchObject(object, getDirectory(), false);
+            return true;
+        } catch (DamagedObjectException _) {
+            return backup.fetchObject(object, getDirectory());
+        }
+    }
+
+    /** Puts verified files of a segment of any partition into {@link #getDirectory}, or throws. */
+    void fetchRowsAndText(int segmentPartition, SegmentInfo segment) throws IOException {
+        for (SegmentFile file : SegmentFiles.listRequiredFiles(segment, SegmentCache.TEXT_COMPONENTS)) {
+            SegmentObject object = new SegmentObject(segmentPartition, segment.getName(), file);
+            if (!tryFetchObject(object)) {
+                throw new DamagedObjectException(object.getKey(), "neither the store nor the backup has it");
+            }
+            VerifiedStore.verifyCopy(object, getDirectory());
+        }
+    }
+
+    /** Frees the space of a segment, unless it is of this partition, whose replay may read it. */
+    void deleteIfForeign(int segmentPartition, SegmentInfo segment) throws IOException {
+        if (segmentPartition != partition) {
+            SegmentFiles.deleteFiles(getDirectory(), segment);
+        }
+    }
+
+    Path getDirectory() {
+        return cache.getDirectory(partition);
     }
 
     /**
@@ -100,7 +128,7 @@ final class RepairWorkspace implements AutoCloseable {
 
     /** Writes at most one ordinary segment, because a history segment would not be adjacent to the other parts. */
     List<SegmentInfo> flushSlice(LogBuffer.Slice slice, List<Segment> newestFirst) throws IOException {
-        return new SegmentWriter(cache.getDirectory(partition), SegmentCache.COMPONENTS, Integer.MAX_VALUE)
+        return new SegmentWriter(getDirectory(), SegmentCache.COMPONENTS, Integer.MAX_VALUE)
                 .flushMutations(
                         createName(),
                         slice.mutations(),
@@ -117,7 +145,7 @@ final class RepairWorkspace implements AutoCloseable {
         }
         List<IndexComponent<?>> components = SegmentCache.COMPONENTS;
         merge.inputs().forEach(input -> recordRead(input, components));
-        SegmentWriter writer = new SegmentWriter(cache.getDirectory(partition), components);
+        SegmentWriter writer = new SegmentWriter(getDirectory(), components);
         return cache.readSegments(
                 partition, merge.inputs(), components, () -> writer.mergeSegments(createName(), merge, getRetention()));
     }
@@ -133,7 +161,7 @@ final class RepairWorkspace implements AutoCloseable {
                 .forEach(file -> readObjects.add(new SegmentObject(partition, segment.getName(), file)));
     }
 
-    private String createName() {
+    String createName() {
         return taskName + "-" + nameCount++;
     }
 

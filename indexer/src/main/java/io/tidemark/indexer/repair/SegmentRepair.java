@@ -14,11 +14,8 @@ import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Segment;
 import io.tidemark.index.stored.StoredTextComponent;
-import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.indexer.store.SegmentCache;
-import io.tidemark.integrity.ControllerCalls;
 import io.tidemark.integrity.DamagedObjectException;
-import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +34,7 @@ final class SegmentRepair {
 
     private final PartitionRepairer context;
     private final RepairWorkspace workspace;
-    private final BackupSource backup;
+    private final RepairCheckpoints checkpoints;
     private final ClusterView view;
     private final PartitionManifest manifest;
     private final DamagedSegment target;
@@ -54,8 +50,8 @@ final class SegmentRepair {
             DamagedSegment target) {
         this.context = context;
         this.workspace = workspace;
-        this.backup = backup;
         this.view = context.controller().getView();
+        this.checkpoints = new RepairCheckpoints(context.store().getObjectStore(), backup, view);
         this.manifest = manifest;
         this.target = target;
         this.logTruncatedTs = view.getLogTruncatedTs();
@@ -71,13 +67,39 @@ final class SegmentRepair {
         if (canRebuildFromIntactFiles()) {
             return logSource("its intact files", rebuildFromIntactFiles());
         }
+        Replacement replacement = tryRebuildLoad();
         PartitionManifest olderSegments = selectOlderSegments();
-        Replacement replacement = isContinuedByLog(olderSegments) ? tryReplay("the log", olderSegments) : null;
-        if (replacement == null) {
-            ObjectStore store = context.store().getObjectStore();
-            replacement = tryCheckpoints(Checkpoints.listKeys(store), key -> Checkpoints.readCheckpoint(store, key));
+        if (replacement == null && isContinuedByLog(olderSegments)) {
+            replacement = tryReplay("the log", olderSegments);
         }
-        return replacement != null ? replacement : tryCheckpoints(backup.listCheckpointKeys(), backup::readCheckpoint);
+        // Every later checkpoint has the damaged segment.
+        return replacement != null
+                ? replacement
+                : checkpoints.tryCheckpoints(target.damage().getDetectedTs(), this::tryCheckpoint);
+    }
+
+    /** Replaces the unmerged segment of a reindex, which needs no record of its own partition. */
+    private @Nullable Replacement tryRebuildLoad() throws IOException {
+        if (target.info().getLoadTs() == 0) {
+            return null;
+        }
+        Collection collection = view.findCollectionById(target.info().getCollectionIds(0));
+        List<SegmentInfo> parts = collection == null
+                ? null
+                : rebuildLoad(collection, target.info().getThroughTs());
+        if (parts == null) {
+            return null;
+        }
+        List<SegmentInfo> added = workspace.mergeSegments(new MergePolicy.Merge(parts, true));
+        return logSource(
+                "the source of its reindex", new Replacement(List.of(target.info()), workspace.uploadSegments(added)));
+    }
+
+    private @Nullable List<SegmentInfo> rebuildLoad(Collection collection, long boundTs) throws IOException {
+        return collection.getReindexSourcesCount() == 0
+                ? null
+                : new ReindexReplay(context, workspace, checkpoints, collection, target.partition())
+                        .rebuildLoad(boundTs);
     }
 
     private boolean hasText() {
@@ -130,54 +152,36 @@ final class SegmentRepair {
 
     /** Returns true if the log has every change of the partition after {@code base}. */
     private boolean isContinuedByLog(PartitionManifest base) throws IOException {
-        long afterTs = base.getFlushedTs();
-        // Earlier releases changed documents at loss_ts, without a log record.
-        return afterTs >= manifest.getLossTs()
-                && ControllerCalls.awaitResult(
-                                context.controller().findPartitionIdleThroughTs(target.partition(), afterTs))
-                        >= logTruncatedTs;
+        return context.isContinuedByLog(target.partition(), base.getFlushedTs(), logTruncatedTs);
     }
 
-    /** @param keys from oldest to newest */
-    private @Nullable Replacement tryCheckpoints(List<String> keys, IOFunction<String, @Nullable Checkpoint> reader)
-            throws IOException {
-        // Every later checkpoint has the damaged segment.
-        String endKey = Checkpoints.formatKey(target.damage().getDetectedTs());
-        for (String key : keys.reversed()) {
-            Checkpoint checkpoint = key.compareTo(endKey) < 0 ? reader.apply(key) : null;
-            if (checkpoint == null || !Checkpoints.isInHistory(checkpoint, view)) {
-                continue;
-            }
-            PartitionManifest base = target.partition() < checkpoint.getManifestsCount()
-                    ? checkpoint.getManifests(target.partition())
-                    : PartitionManifest.newBuilder()
-                            .setPartition(target.partition())
-                            .build();
-            if (ManifestOrder.isNewer(base, manifest)
-                    || base.getSegmentsList().contains(target.info())
-                    || triedVersions.contains(base.getVersion())) {
-                continue;
-            }
-            if (!isContinuedByLog(base)) {
-                return null;
-            }
-            Replacement replacement = tryReplay(key + " and the log", base);
-            if (replacement != null) {
-                return replacement;
-            }
-            triedVersions.add(base.getVersion());
+    private @Nullable Replacement tryCheckpoint(String key, Checkpoint checkpoint) throws IOException {
+        PartitionManifest base = target.partition() < checkpoint.getManifestsCount()
+                ? checkpoint.getManifests(target.partition())
+                : PartitionManifest.newBuilder()
+                        .setPartition(target.partition())
+                        .build();
+        if (ManifestOrder.isNewer(base, manifest)
+                || base.getSegmentsList().contains(target.info())
+                || triedVersions.contains(base.getVersion())
+                || !isContinuedByLog(base)) {
+            return null;
         }
-        return null;
+        triedVersions.add(base.getVersion());
+        return tryReplay(key + " and the log", base);
     }
 
     /** Returns null if an object or a record is known to be gone. Any other failure fails the attempt. */
     private @Nullable Replacement tryReplay(String source, PartitionManifest base) throws IOException {
+        LogReplay replay = new LogReplay(workspace, base, manifest);
         List<SegmentInfo> loadedSegments = new ArrayList<>();
         for (Collection collection : listMissingLoads(base)) {
-            Optional<SegmentInfo> loaded = streamSegments(manifest, collection)
+            Optional<SegmentInfo> intact = streamSegments(manifest, collection)
                     .filter(segment -> segment.getLoadTs() != 0 && !segment.equals(target.info()))
                     .findAny();
-            if (loaded.isEmpty()) {
+            List<SegmentInfo> loaded =
+                    intact.isPresent() ? List.of(intact.get()) : rebuildLoad(collection, replay.getSharedThroughTs());
+            if (loaded == null) {
                 LOG.info(
                         "Cannot repair segment {} from {}, which lacks the bulk load of collection {}",
                         target.info().getName(),
@@ -185,20 +189,24 @@ final class SegmentRepair {
                         collection.getName());
                 return null;
             }
-            loadedSegments.add(loaded.get());
+            loadedSegments.addAll(loaded);
         }
         try {
-            return logSource(
-                    source, new LogReplay(workspace, base, manifest).writeReplacement(loadedSegments, logTruncatedTs));
+            return logSource(source, replay.writeReplacement(loadedSegments, logTruncatedTs));
         } catch (IOException e) {
-            // A read of the log wraps the failures of its consumer.
-            Throwable cause = Throwables.getRootCause(e);
-            if (!(cause instanceof DamagedObjectException || cause instanceof CompactedLogException)) {
-                throw e;
-            }
-            LOG.info("Cannot repair segment {} from {}: {}", target.info().getName(), source, cause.getMessage());
+            LOG.info("Cannot repair segment {} from {}: {}", target.info().getName(), source, describeMissingSource(e));
             return null;
         }
+    }
+
+    /** Throws {@code failure} unless it shows that an object or a record is gone. */
+    static String describeMissingSource(IOException failure) throws IOException {
+        // A read of the log wraps the failures of its consumer.
+        Throwable cause = Throwables.getRootCause(failure);
+        if (!(cause instanceof DamagedObjectException || cause instanceof CompactedLogException)) {
+            throw failure;
+        }
+        return String.valueOf(cause.getMessage());
     }
 
     /** Returns the live collections of which the manifest may have bulk-loaded rows that {@code base} lacks, as the log does. */
@@ -207,10 +215,13 @@ final class SegmentRepair {
                 .flatMapToLong(SegmentCollections::streamIds)
                 .distinct()
                 .mapToObj(view::findCollectionById)
-                .filter(collection -> collection != null
-                        && collection.getLoadedTs() > Math.max(base.getLoadTs(), base.getFlushedTs())
-                        && streamSegments(base, collection).findAny().isEmpty())
+                .filter(collection -> collection != null && lacksLoad(base, collection))
                 .toList();
+    }
+
+    static boolean lacksLoad(PartitionManifest base, Collection collection) {
+        return collection.getLoadedTs() > Math.max(base.getLoadTs(), base.getFlushedTs())
+                && streamSegments(base, collection).findAny().isEmpty();
     }
 
     private static Stream<SegmentInfo> streamSegments(PartitionManifest manifest, Collection collection) {

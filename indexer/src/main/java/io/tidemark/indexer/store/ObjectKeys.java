@@ -2,6 +2,7 @@ package io.tidemark.indexer.store;
 
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.SegmentFiles;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -12,7 +13,7 @@ public final class ObjectKeys {
     public static final String PREFIX = "a";
 
     private static final Pattern KEY =
-            Pattern.compile(PREFIX + "([0-9]{1,18})-p[0-9]+-([0-9]{1,18})(-[0-9]+)?(-history)?\\.[^.]+");
+            Pattern.compile(PREFIX + "([0-9]{1,18})-p([0-9]{1,9})-([0-9]{1,18})(-[0-9]+)?(-history)?\\.[^.]+");
 
     private static final String SHUFFLE_SUFFIX = ".shuffle";
     private static final Pattern SHUFFLE_KEY =
@@ -40,7 +41,13 @@ public final class ObjectKeys {
         Matcher matcher = KEY.matcher(key);
         return matcher.matches()
                 && Long.parseLong(matcher.group(1)) == attemptId
-                && Long.parseLong(matcher.group(2)) < endSequence;
+                && Long.parseLong(matcher.group(3)) < endSequence;
+    }
+
+    /** Returns true if {@code key} is of a segment of one of {@code partitions}. */
+    public static boolean isInPartitions(String key, BitSet partitions) {
+        Matcher matcher = KEY.matcher(key);
+        return matcher.matches() && partitions.get(Integer.parseInt(matcher.group(2)));
     }
 
     public static String getSegmentName(String key) {

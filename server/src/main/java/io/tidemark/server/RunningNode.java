@@ -7,7 +7,9 @@ import io.tidemark.api.proto.NodeReport;
 import io.tidemark.broker.Broker;
 import io.tidemark.controller.ControllerServer;
 import io.tidemark.controller.RemoteControllerClient;
+import io.tidemark.controller.placement.KnownNodes;
 import io.tidemark.indexer.Indexer;
+import io.tidemark.integrity.ControllerCalls;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.log.LogServer;
 import io.tidemark.log.RemoteLogClient;
@@ -20,11 +22,14 @@ import io.tidemark.server.identity.IdentityException;
 import io.tidemark.server.identity.RollbackGuard;
 import io.tidemark.server.identity.StoreOwnership;
 import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -37,6 +42,8 @@ import org.slf4j.LoggerFactory;
 public final class RunningNode {
     private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
     private static final Duration STORE_CHECK_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration CONFIRMATION_POLL_INTERVAL = Duration.ofMillis(200);
+    private static final int MAX_CONFIRMATION_POLL_COUNT = 50;
 
     private final NodeConfig config;
     private final RemoteControllerClient controller;
@@ -98,10 +105,14 @@ public final class RunningNode {
         controller.addReportContributor(raftHost::addReports);
         UnusedCaches unusedCaches = new UnusedCaches(context.getConfig().dataDirectory(), roles, controller);
         controller.addReportContributor(unusedCaches::fillReport);
+        controller.addReportContributor(report -> report.setUptimeMicros(TimeUnit.MILLISECONDS.toMicros(
+                ManagementFactory.getRuntimeMXBean().getUptime())));
         IndexMemory.configureBudget(context.getConfig(), sharesCores, controller);
         handshake.confirmCluster(controller);
         RollbackGuard rollbackGuard = new RollbackGuard(context.getConfig(), controller);
         rollbackGuard.awaitCurrentControllers(STORE_CHECK_TIMEOUT);
+        long directoryId = DirectoryId.readOrCreateId(context.getConfig().dataDirectory());
+        controller.addReportContributor(report -> report.setDirectoryId(directoryId));
         unusedCaches.tryDeleteCaches(null);
         StoreOwnership storeOwnership = new StoreOwnership(context.getConfig(), controller);
         diskMonitor.startMonitoring(controller);
@@ -168,7 +179,7 @@ public final class RunningNode {
         };
     }
 
-    /** Blocks for the life of a node with a unique name. Erasures track caches by name, so none would cover a duplicate's. */
+    /** Blocks for the life of a node with a unique name. A duplicate deletes its caches, for which purges would wait. */
     void stopAtNameConflict() {
         try {
             String ownerAddress = controller.awaitNameConflict().join();
@@ -178,12 +189,32 @@ public final class RunningNode {
             if (store != null) {
                 cacheCleaner.join();
                 new UnusedCaches(config.dataDirectory(), Set.of(), controller).deleteCaches(store);
+                confirmCacheDeletion();
             }
             haltProcess(new IdentityException("--name " + config.name() + " belongs to the running node at "
                     + ownerAddress + "; give each node its own name"));
         } catch (Exception failure) {
             haltProcess(failure);
         }
+    }
+
+    /** If the controller does not record the deletion in time, purges wait until this process is drained. */
+    private void confirmCacheDeletion() throws InterruptedException {
+        controller.addReportContributor(report -> report.setHasDeletedCaches(true));
+        String key = KnownNodes.formatKey(config.toNodeInfo());
+        try {
+            for (int poll = 0; poll < MAX_CONFIRMATION_POLL_COUNT; poll++) {
+                if (!ControllerCalls.awaitResult(controller.getStatus())
+                        .getCacheNodesList()
+                        .contains(key)) {
+                    return;
+                }
+                Thread.sleep(CONFIRMATION_POLL_INTERVAL);
+            }
+        } catch (IOException e) {
+            LOG.debug("Cannot read the status", e);
+        }
+        LOG.warn("The controller has not recorded the deletion of this node's caches; run `tidemark drain {}`", key);
     }
 
     static boolean isReader(Set<Role> roles) {

@@ -1,7 +1,9 @@
 package io.tidemark.controller.catalog;
 
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.AnalyzerRevisions;
+import io.tidemark.api.CollectionNames;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.CollectionIdentity;
@@ -49,6 +51,9 @@ public final class Catalog {
     /** A write can be sequenced after the drop until its commit deadline, which this exceeds by a wide margin. */
     private static final long DROP_RETENTION_MICROS = TimeUnit.MINUTES.toMicros(5);
 
+    /** A repair can build on a checkpoint from before this many reindexes of a collection. */
+    private static final int MAX_REINDEX_SOURCE_COUNT = 32;
+
     private final NavigableMap<Long, Collection> collectionsById = new TreeMap<>();
     private final Map<String, Collection> collectionsByName = new HashMap<>();
     private final Map<Integer, Long> endCollectionIdByPartitionCount;
@@ -87,7 +92,9 @@ public final class Catalog {
                 .forEach(drop -> dropTsByName.put(drop.getKey(), drop.getValue()));
     }
 
-    public Collection createCollection(CreateCollection command, long ts, ViewUpdate.Builder changes) {
+    /** @param recordsSources false for an entry of release 0.6.0 or earlier */
+    public Collection createCollection(
+            CreateCollection command, boolean recordsSources, long ts, ViewUpdate.Builder changes) {
         int partitionCount = command.getPartitionCount() == 0 ? clusterPartitionCount : command.getPartitionCount();
         if (partitionCount < 1 || partitionCount > clusterPartitionCount) {
             throw new TidemarkException(
@@ -127,6 +134,15 @@ public final class Catalog {
                 .setVersionUnitValue(command.getVersionUnitValue())
                 .setVectorDimensionCount(command.getVectorDimensionCount());
         forgottenDropTs.ifPresent(builder::setForgottenDropTs);
+        Collection source = collectionsByName.get(CollectionNames.getBaseName(command.getName()));
+        if (recordsSources && command.getIsReindexed() && source != null) {
+            builder.addReindexSources(source.toBuilder()
+                            .clearReindexSources()
+                            .clearOrigin()
+                            .clearTextFields())
+                    .addAllReindexSources(
+                            Iterables.limit(source.getReindexSourcesList(), MAX_REINDEX_SOURCE_COUNT - 1));
+        }
         Collection collection = Partitioning.recordWrap(builder.build(), clusterPartitionCount);
         nextFirstPartition = (nextFirstPartition + partitionCount) % clusterPartitionCount;
         if (command.getTtlMs() > 0) {
@@ -147,8 +163,7 @@ public final class Catalog {
         return collectionsByName.get(name);
     }
 
-    @Nullable
-    Collection findCollection(long collectionId) {
+    public @Nullable Collection findCollection(long collectionId) {
         return collectionsById.get(collectionId);
     }
 

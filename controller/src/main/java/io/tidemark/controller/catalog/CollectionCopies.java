@@ -61,10 +61,17 @@ public record CollectionCopies(Catalog catalog) {
         return original;
     }
 
-    public List<Long> listCopyIds(String originalName) {
+    /**
+     * Returns the hidden collections that may have documents of {@code originalName}.
+     *
+     * @param includesAllHidden false for an entry of release 0.6.0, which lists only the copies
+     */
+    public List<Long> listCopyIds(String originalName, boolean includesAllHidden) {
         return Streams.stream(catalog.listCollections())
-                .filter(collection -> isCopy(collection)
-                        && CollectionNames.getBaseName(collection.getName()).equals(originalName))
+                .filter(collection ->
+                        (includesAllHidden ? CollectionNames.isHidden(collection.getName()) : isCopy(collection))
+                                && CollectionNames.getBaseName(collection.getName())
+                                        .equals(originalName))
                 .map(Collection::getId)
                 .toList();
     }

@@ -311,9 +311,13 @@ public final class ControllerMember {
     }
 
     private ErasureProgress assessErasures(ControllerState committed) {
-        List<ClusterStatus.Node> nodes = new ArrayList<>(registry.listNodes(committed.getPlacement()));
+        List<ClusterStatus.Node> nodes = new ArrayList<>(listNodes(committed));
         nodes.addAll(registry.getDuplicates().listNodes());
         return committed.assessErasures(nodes, config.settings());
+    }
+
+    private List<ClusterStatus.Node> listNodes(ControllerState committed) {
+        return registry.listNodes(committed.getPlacement(), committed.listKnownNodes());
     }
 
     private void publishCut(
@@ -441,8 +445,7 @@ public final class ControllerMember {
                     reply.setIdleThroughTs(committed.findIdleThroughTs(request.getFindIdleThroughTs()));
                 case GET_STATUS ->
                     reply.setStatus(groups.completeStatus(
-                            committed,
-                            committed.buildStatus(registry.listNodes(committed.getPlacement()), config.settings())));
+                            committed, committed.buildStatus(listNodes(committed), config.settings())));
                 case GET_PURGE -> reply.setPurge(assessErasures(committed).getPurge(request.getGetPurge()));
                 case GET_MANIFESTS ->
                     reply.setManifests(Reply.Manifests.newBuilder().addAllManifests(committed.listManifests()));

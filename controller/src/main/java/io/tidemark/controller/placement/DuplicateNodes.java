@@ -1,5 +1,6 @@
 package io.tidemark.controller.placement;
 
+import com.google.common.collect.Maps;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.IndexerState;
@@ -21,6 +22,7 @@ public final class DuplicateNodes {
 
     /** @param ownerAddress null until the duplicate is confirmed */
     private record Duplicate(
+            NodeReport report,
             long sinceMicros,
             long heartbeatMicros,
             @Nullable String ownerAddress) {}
@@ -47,7 +49,7 @@ public final class DuplicateNodes {
         long sinceMicros = previous == null || isUndecided ? nowMicros : previous.sinceMicros();
         String ownerAddress =
                 nowMicros - sinceMicros >= CONFIRMATION_MICROS ? owner.getNode().getAddress() : null;
-        duplicates.put(report.getNode(), new Duplicate(sinceMicros, nowMicros, ownerAddress));
+        duplicates.put(report.getNode(), new Duplicate(report, sinceMicros, nowMicros, ownerAddress));
         return true;
     }
 
@@ -87,9 +89,14 @@ public final class DuplicateNodes {
     /** Returns the duplicates as nodes that have confirmed no deletion, so that erasures wait until they have stopped. */
     public List<ClusterStatus.Node> listNodes() {
         removeSilentNodes();
-        return duplicates.keySet().stream()
-                .map(node -> ClusterStatus.Node.newBuilder()
-                        .setReport(NodeReport.newBuilder().setNode(node))
+        return duplicates.values().stream()
+                .map(Duplicate::report)
+                .map(report -> ClusterStatus.Node.newBuilder()
+                        .setReport(NodeReport.newBuilder()
+                                .setNode(report.getNode())
+                                .setDirectoryId(report.getDirectoryId())
+                                .setHasDeletedCaches(report.getHasDeletedCaches())
+                                .putAllCleanedTs(Maps.transformValues(report.getCleanedTsMap(), _ -> 0L)))
                         .setIsAlive(true)
                         .build())
                 .toList();

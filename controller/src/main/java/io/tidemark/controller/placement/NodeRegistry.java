@@ -39,6 +39,7 @@ public final class NodeRegistry {
     private static final long RECOVERY_MICROS = TimeUnit.MINUTES.toMicros(3);
 
     private final long replicaTimeoutMicros;
+    private final long startMicros;
     private final LongSupplier monotonicMicros;
     private final DuplicateNodes duplicates;
     private final Map<String, NodeRecord> nodes = new TreeMap<>();
@@ -55,6 +56,8 @@ public final class NodeRegistry {
         final long registeredMicros;
         NodeReport report = NodeReport.getDefaultInstance();
         long heartbeatMicros;
+        /** True once a process has taken the name from another. Until then, the owner was only the first to connect. */
+        boolean hasChangedOwner;
         /** The first heartbeat, or the first after the node was last silent. */
         long arrivalMicros;
 
@@ -83,6 +86,7 @@ public final class NodeRegistry {
     public NodeRegistry(Duration replicaTimeout, LongSupplier monotonicMicros) {
         this.replicaTimeoutMicros = TimeUnit.MICROSECONDS.convert(replicaTimeout);
         this.monotonicMicros = monotonicMicros;
+        this.startMicros = monotonicMicros.getAsLong();
         this.duplicates = new DuplicateNodes(monotonicMicros);
     }
 
@@ -105,8 +109,14 @@ public final class NodeRegistry {
         }
         latestHeartbeatMicros = nowMicros;
         NodeRecord owner = nodes.get(report.getNode().getName());
-        if (duplicates.recordHeartbeat(report, owner != null && isAlive(owner) ? owner.report : null)) {
+        boolean isContested =
+                owner != null && isAlive(owner) && (owner.hasChangedOwner || !isOlder(report, owner.report));
+        if (duplicates.recordHeartbeat(report, owner != null && isContested ? owner.report : null)) {
             return false;
+        }
+        if (owner != null) {
+            owner.hasChangedOwner |=
+                    !owner.report.getNode().getAddress().equals(report.getNode().getAddress());
         }
         reachability.recordHeartbeat(report, nowMicros);
         boolean isNewNode = !nodes.containsKey(report.getNode().getName());
@@ -136,6 +146,11 @@ public final class NodeRegistry {
         node.heartbeatMicros = nowMicros;
         node.loadedReplicas = loadedReplicas;
         return isNewNode;
+    }
+
+    /** The heartbeat of a live {@code owner} can be {@link #ALIVE_TIMEOUT_MICROS} old. */
+    private static boolean isOlder(NodeReport report, NodeReport owner) {
+        return report.getUptimeMicros() > owner.getUptimeMicros() + ALIVE_TIMEOUT_MICROS && !owner.getKnowsLostWrites();
     }
 
     public DuplicateNodes getDuplicates() {
@@ -170,19 +185,25 @@ public final class NodeRegistry {
 
     /** Returns every node that has an assignment, or has sent a heartbeat and is not a stateless node that left long ago. */
     public List<ClusterStatus.Node> listNodes(Placement placement) {
+        return listNodes(placement, List.of());
+    }
+
+    /** @param knownNodes those of the replicated state, whose silence counts from the start of this process */
+    public List<ClusterStatus.Node> listNodes(Placement placement, List<NodeInfo> knownNodes) {
         long expiryMicros = monotonicMicros.getAsLong() - RETIRED_NODE_RETENTION_MICROS;
         nodes.values()
                 .removeIf(node -> node.heartbeatMicros < expiryMicros
                         && !hasRole(node, Role.LOG)
                         && !hasRole(node, Role.CONTROLLER));
         Map<String, ClusterStatus.Node> statuses = new TreeMap<>();
-        for (Assignment assignment : placement.getAssignmentsList()) {
-            statuses.put(
-                    assignment.getNode().getName(),
-                    ClusterStatus.Node.newBuilder()
-                            .setReport(NodeReport.newBuilder().setNode(assignment.getNode()))
-                            .build());
-        }
+        Stream.concat(
+                        startMicros < expiryMicros ? Stream.empty() : knownNodes.stream(),
+                        placement.getAssignmentsList().stream().map(Assignment::getNode))
+                .forEach(node -> statuses.put(
+                        node.getName(),
+                        ClusterStatus.Node.newBuilder()
+                                .setReport(NodeReport.newBuilder().setNode(node))
+                                .build()));
         nodes.forEach((name, node) -> statuses.put(
                 name,
                 ClusterStatus.Node.newBuilder()

@@ -1,6 +1,5 @@
 package io.tidemark.controller.retention;
 
-import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.ErasureStatus.Blocker;
 import io.tidemark.api.proto.ErasureStatus.Blocker.Kind;
@@ -12,6 +11,7 @@ import io.tidemark.api.proto.Pin;
 import io.tidemark.api.proto.Topology;
 import io.tidemark.controller.catalog.Manifests;
 import io.tidemark.controller.catalog.ObjectLedger;
+import io.tidemark.controller.placement.KnownNodes;
 import io.tidemark.controller.proto.Erasure;
 import io.tidemark.node.Settings;
 import java.time.Duration;
@@ -31,14 +31,12 @@ public record ErasureBlockers(
         HistoryRetention retention,
         Manifests manifests,
         ObjectLedger ledger,
+        KnownNodes knownNodes,
         List<LogShard> shards,
         Topology topology,
         List<ClusterStatus.Node> nodes,
         Settings settings,
         long latestTs) {
-    private static final List<String> CACHE_ROLES =
-            List.of(Role.KEYWORD_READER.getWireName(), Role.VECTOR_READER.getWireName(), Role.INDEXER.getWireName());
-
     /** Returns an empty list exactly if {@code erasure} is complete. Omits the steps that cannot begin yet. */
     List<Blocker> listBlockers(Erasure erasure) {
         List<Blocker> blockers = new ArrayList<>();
@@ -103,6 +101,13 @@ public record ErasureBlockers(
     }
 
     private Blocker createSegmentsBlocker(Erasure erasure) {
+        if (erasure.getCopyIdsCount() > 0) {
+            return createBlocker(
+                    Kind.SEGMENTS,
+                    "",
+                    "A command is building a hidden collection of this name, which may have the data; the purge starts"
+                            + " again when that is published or dropped");
+        }
         int[] partitions = erasures.streamUnmergedPartitions(erasure, manifests).toArray();
         return createBlocker(
                 Kind.SEGMENTS,
@@ -150,7 +155,7 @@ public record ErasureBlockers(
     /** A node also reports the caches that other roles have left in its data directory. */
     private static long getCleanedTs(NodeReport report) {
         return Stream.concat(
-                        report.getNode().getRolesList().stream().filter(CACHE_ROLES::contains),
+                        report.getNode().getRolesList().stream().filter(KnownNodes.CACHE_ROLES::contains),
                         report.getCleanedTsMap().keySet().stream())
                 .mapToLong(cache -> report.getCleanedTsOrDefault(cache, 0))
                 .min()
@@ -182,6 +187,7 @@ public record ErasureBlockers(
                 absentMembersByAddress.replace(info.getAddress(), info.getName());
             }
         }
+        knownNodes.streamAbsentCacheNodes(nodes, topology).forEach(absentNames::add);
         absentMembersByAddress.values().forEach(name -> blockers.add(createAbsenceBlocker(name, "replace it")));
         absentNames.forEach(name -> blockers.add(createAbsenceBlocker(name, "run `tidemark drain " + name + "`")));
     }

@@ -12,6 +12,7 @@ import io.tidemark.node.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** The leader's view of the erasures at one cut: what it reports, and what it decides in the next entry. */
 public final class ErasureProgress {
@@ -47,8 +48,9 @@ public final class ErasureProgress {
         return Comparators.max(MIN_SCHEDULE_INTERVAL, available.minus(reserved).dividedBy(2));
     }
 
-    /** Sets the entry's {@code erasure_decisions}, unless there is nothing to decide. */
+    /** Sets the entry's {@code erasure_decisions}, unless there is nothing to decide, and its changes of the known nodes. */
     public void addDecisions(Entry.Builder entry) {
+        blockers.knownNodes().addChanges(blockers.nodes(), blockers.topology(), entry);
         ErasureDecisions.Builder decisions = ErasureDecisions.newBuilder()
                 .setStartsScheduledErasure(hasElapsed(computeScheduleInterval(), erasures.getScheduledTs()));
         // Most pins end within this time, and a split costs another rewrite, which the hold follows.
@@ -109,7 +111,11 @@ public final class ErasureProgress {
     public ClusterStatus buildStatus() {
         ClusterStatus.Builder status = ClusterStatus.newBuilder()
                 .setErasedThroughTs(erasures.getErasedThroughTs())
-                .addAllCacheNodes(erasures.listCacheNodes());
+                .addAllCacheNodes(Stream.concat(
+                                erasures.listCacheNodes().stream(),
+                                blockers.knownNodes().streamAbsentCacheNodes(blockers.nodes(), blockers.topology()))
+                        .distinct()
+                        .toList());
         if (hasElapsed(settings.maxErasureDelay(), erasures.getDelayStartTs())) {
             erasures.listPending().stream()
                     .filter(erasure -> !erasure.getIsPurge())

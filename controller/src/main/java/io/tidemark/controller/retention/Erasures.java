@@ -27,9 +27,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +66,18 @@ public final class Erasures {
         ErasureSnapshot stored = snapshot.getErasures();
         partitionCount = StoredFormat.getPartitionCount(snapshot.getView());
         pending = new ArrayList<>(stored.getPendingList());
-        drops = new ArrayList<>(stored.getDropsList());
+        drops = new ArrayList<>();
+        for (ErasureSnapshot.Drop drop : stored.getDropsList()) {
+            // Release 0.5.0 and earlier ones did not record the count at which a collection's partitions wrap.
+            int countAtCreation = snapshot.getEndCollectionIdByPartitionCountMap().entrySet().stream()
+                    .filter(end -> drop.getCollection().getId() < end.getValue())
+                    .mapToInt(Map.Entry::getKey)
+                    .min()
+                    .orElse(partitionCount);
+            drops.add(drop.toBuilder()
+                    .setCollection(Partitioning.recordWrap(drop.getCollection(), countAtCreation))
+                    .build());
+        }
         cacheNodes = new TreeSet<>(stored.getCacheNodesList());
         completedPurgeTimestamps.addAll(stored.getCompletedPurgeTimestampsList());
         plan = snapshot.getView().getErasurePlan().toBuilder();
@@ -176,6 +190,28 @@ public final class Erasures {
         pending.add(pending.removeLast().toBuilder().addAllCopyIds(copyIds).build());
     }
 
+    /** Must follow {@link #startPurge}. The name of such a collection is unknown, so it may be the purged one. */
+    public void addUnrecordedDrops(Manifests manifests, LongPredicate isLive) {
+        BitSet partitions = selectUnrecordedDrops(manifests, isLive);
+        partitions.or(getPartitions(pending.getLast()));
+        pending.add(pending.removeLast().toBuilder()
+                .setPartitions(ByteString.copyFrom(partitions.toByteArray()))
+                .build());
+    }
+
+    /** Returns the partitions with rows of a collection that is neither live nor in {@link #drops}: an erasure has missed them. */
+    private BitSet selectUnrecordedDrops(Manifests manifests, LongPredicate isLive) {
+        Set<Long> droppedIds =
+                drops.stream().map(drop -> drop.getCollection().getId()).collect(Collectors.toSet());
+        BitSet partitions = new BitSet();
+        manifests.listManifests().stream()
+                .filter(manifest -> manifest.getSegmentsList().stream()
+                        .flatMapToLong(SegmentCollections::streamIds)
+                        .anyMatch(id -> !isLive.test(id) && !droppedIds.contains(id)))
+                .forEach(manifest -> partitions.set(manifest.getPartition()));
+        return partitions;
+    }
+
     /** Moves the purges that await {@code ended} to {@code ts}, at which it was published or dropped, and adds its partitions. */
     public void restartPurges(Collection ended, long ts, List<LogShard> shards) {
         for (Erasure purge : listPending()) {
@@ -268,7 +304,8 @@ public final class Erasures {
     }
 
     /** Ends each cut. Adds the plan to {@code changes} if it has changed. */
-    public void advanceErasures(long gcHorizonTs, Manifests manifests, long ts, ViewUpdate.Builder changes) {
+    public void advanceErasures(
+            long gcHorizonTs, Manifests manifests, LongPredicate isLive, long ts, ViewUpdate.Builder changes) {
         drops.reversed().stream()
                 .takeWhile(drop -> drop.getTs() == ts)
                 .forEach(drop -> addLaterDrop(drop.getCollection(), manifests));
@@ -276,7 +313,7 @@ public final class Erasures {
             Erasure erasure = pending.get(index);
             boolean isNewlyDue = erasure.getTs() > plannedThroughTs;
             if (isNewlyDue) {
-                addTargets(erasure, manifests);
+                addTargets(erasure, manifests, isLive);
             }
             if (erasure.getCleanupTs() == 0
                     && erasure.getCopyIdsCount() == 0
@@ -330,12 +367,14 @@ public final class Erasures {
                 .anyMatch(segment -> SegmentCollections.containsId(segment, collectionId));
     }
 
-    private void addTargets(Erasure erasure, Manifests manifests) {
+    private void addTargets(Erasure erasure, Manifests manifests, LongPredicate isLive) {
         long[] droppedTimestamps = new long[partitionCount];
         drops.stream()
                 .takeWhile(drop -> drop.getTs() <= erasure.getTs())
                 .forEach(drop -> streamPartitions(drop.getCollection())
                         .forEach(partition -> droppedTimestamps[partition] = drop.getTs()));
+        selectUnrecordedDrops(manifests, isLive).stream()
+                .forEach(partition -> droppedTimestamps[partition] = erasure.getTs());
         getPartitions(erasure).stream()
                 .forEach(partition -> plan.putTargets(
                         partition,

@@ -11,7 +11,9 @@ import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.GroupMembership;
+import io.tidemark.api.proto.LoadPhase;
 import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.api.proto.Topology;
@@ -22,6 +24,7 @@ import io.tidemark.controller.catalog.DamageRecords;
 import io.tidemark.controller.catalog.Manifests;
 import io.tidemark.controller.catalog.ObjectLedger;
 import io.tidemark.controller.catalog.Publications;
+import io.tidemark.controller.placement.KnownNodes;
 import io.tidemark.controller.placement.PlacementDifferences;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.Genesis;
@@ -46,6 +49,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /** The state of an existing cluster. Each entry advances it by one cut. */
@@ -66,6 +70,7 @@ public final class ControllerState {
     private final HistoryRetention retention;
     private final LogRetention logRetention;
     private final Erasures erasures;
+    private final KnownNodes knownNodes;
     private final CommandOutcomes outcomes;
     private final EpochLog epochs;
     private final AttributeGrowthHistory growthHistory;
@@ -85,6 +90,7 @@ public final class ControllerState {
         ViewUpdate view = snapshot.getView();
         genesis = view.getGenesis();
         erasures = new Erasures(snapshot);
+        knownNodes = new KnownNodes(snapshot);
         catalog = new Catalog(snapshot, this::recordDrop);
         copies = new CollectionCopies(catalog);
         cutLog = new CutLog(snapshot);
@@ -131,6 +137,7 @@ public final class ControllerState {
                     placement.getAssignmentsList(), entry.getPlacement().getAssignmentsList()));
             replacePlacement(entry.getPlacement());
         }
+        knownNodes.applyChanges(entry);
         List<Reply> replies = new ArrayList<>();
         long outcomesExpiredTs = entry.getRecordsSkips()
                 ? retention.computeRetentionLimit(ts, CommandOutcomes.RETENTION_MICROS)
@@ -150,7 +157,7 @@ public final class ControllerState {
             erasures.applyDecisions(entry.getErasureDecisions(), ts, retention.getGcHorizonTs(), cutLog.listShards());
             erasures.removeDrainedNodes(topology, placement);
         }
-        erasures.advanceErasures(retention.getGcHorizonTs(), manifests, ts, changes);
+        erasures.advanceErasures(retention.getGcHorizonTs(), manifests, selectLiveIds(entry), ts, changes);
         epochs.recordCut(entry, entryTerm != term, cut, changes);
         term = entryTerm;
         latestCut = cut.toBuilder().setManifestVersion(manifests.getVersion()).build();
@@ -192,6 +199,7 @@ public final class ControllerState {
         retention.writeSnapshot(snapshot);
         logRetention.writeSnapshot(snapshot);
         erasures.writeSnapshot(snapshot);
+        knownNodes.writeSnapshot(snapshot);
         outcomes.writeSnapshot(snapshot);
         growthHistory.writeSnapshot(snapshot);
         writeRanges.writeSnapshot(snapshot);
@@ -249,7 +257,16 @@ public final class ControllerState {
     /** The result is valid until the next entry. */
     public ErasureProgress assessErasures(List<ClusterStatus.Node> nodes, Settings settings) {
         ErasureBlockers blockers = new ErasureBlockers(
-                erasures, retention, manifests, ledger, cutLog.listShards(), topology, nodes, settings, getLatestTs());
+                erasures,
+                retention,
+                manifests,
+                ledger,
+                knownNodes,
+                cutLog.listShards(),
+                topology,
+                nodes,
+                settings,
+                getLatestTs());
         return new ErasureProgress(blockers);
     }
 
@@ -286,6 +303,10 @@ public final class ControllerState {
 
     public GroupMembership getControllerMembership() {
         return topology.getControllerMembership();
+    }
+
+    public List<NodeInfo> listKnownNodes() {
+        return knownNodes.listUnretiredNodes();
     }
 
     public Placement getPlacement() {
@@ -355,7 +376,8 @@ public final class ControllerState {
         CommandResult.Builder result = CommandResult.newBuilder().setTs(ts);
         switch (command.getKindCase()) {
             case CREATE_COLLECTION -> {
-                result.setCollection(catalog.createCollection(command.getCreateCollection(), ts, changes));
+                result.setCollection(
+                        catalog.createCollection(command.getCreateCollection(), tracksIdentity, ts, changes));
                 loads.startLoad(
                         result.getCollection(), command.getCreateCollection().getLoadInputCount(), ts);
             }
@@ -376,14 +398,19 @@ public final class ControllerState {
                 loads.removeLoad(result.getCollection().getId());
                 erasures.restartPurges(result.getCollection(), ts, cutLog.listShards());
             }
-            case UPDATE_LOAD ->
+            case UPDATE_LOAD -> {
                 result.setLoadStatus(loads.updateLoad(command.getUpdateLoad(), tracksIdentity, ts, changes));
+                if (tracksIdentity && result.getLoadStatus().getPhase() == LoadPhase.LOAD_PUBLISHED) {
+                    erasures.restartPurges(result.getLoadStatus().getCollection(), ts, cutLog.listShards());
+                }
+            }
             case RENEW_COLLECTION -> result.setCollection(catalog.renewCollection(command.getRenewCollection(), ts));
             case START_PURGE -> {
                 String name = command.getStartPurge();
                 erasures.startPurge(name, catalog.findCollection(name), ts, cutLog.listShards())
                         .forEach(result::setCollection);
-                erasures.awaitCopies(copies.listCopyIds(name));
+                erasures.awaitCopies(copies.listCopyIds(name, tracksIdentity));
+                erasures.addUnrecordedDrops(manifests, selectLiveIds(entry));
             }
             case SET_INDEXING_PAUSED -> isIndexingPaused = command.getSetIndexingPaused();
             case REQUEST_FLUSH -> erasures.requireFlush(ts);
@@ -417,6 +444,11 @@ public final class ControllerState {
                 throw new TidemarkException(ErrorCode.INVALID_REQUEST, "The command's kind is missing or unknown");
         }
         return result.build();
+    }
+
+    /** The erasures of release 0.6.0 and earlier did not compare the manifests with the catalog. */
+    private LongPredicate selectLiveIds(Entry entry) {
+        return StoredFormat.tracksIdentity(entry) ? id -> catalog.findCollection(id) != null : _ -> true;
     }
 
     /** @param partitionCount 0 to keep the count */

@@ -58,7 +58,7 @@ class CatalogTest {
 
     private Collection createCollection(String name, long ts) {
         return catalog.createCollection(
-                CreateCollection.newBuilder().setName(name).build(), ts, ViewUpdate.newBuilder());
+                CreateCollection.newBuilder().setName(name).build(), true, ts, ViewUpdate.newBuilder());
     }
 
     private void dropCollection(Collection collection, long ts, long deadlineTs) {

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.controller.ControllerFixtures;
 import io.tidemark.controller.proto.ClientMessage;
 import io.tidemark.controller.proto.Entry;
+import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.Heartbeat;
+import io.tidemark.controller.proto.KnownNode;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.proto.ServerMessage;
 import io.tidemark.controller.proto.StateSnapshot;
@@ -122,6 +125,42 @@ class ControllerMemberTest implements MemberEnvironment {
         maxHeapBytes *= 4;
         runFor(1_000, () -> {});
         assertThat(getLatestUpdate().getIsControllerMemoryLow()).isFalse();
+    }
+
+    @Test
+    void statusListsADeadNodeWithoutWorkForAnHourAfterARestart() {
+        NodeInfo.Builder indexer = NodeInfo.newBuilder().setName("indexer-1").addRoles(Role.INDEXER.getWireName());
+        log.add(Entry.newBuilder()
+                .setGenesis(Genesis.newBuilder().setPartitionCount(1))
+                .addKnownNodes(KnownNode.newBuilder()
+                        .setNode(indexer)
+                        .setDirectoryId(1)
+                        .setHasCaches(true))
+                .build());
+        applyLog();
+        restartMember(0);
+        sendHeartbeat(0);
+        runFor(2_000, () -> {});
+        assertThat(listDeadNodes()).contains("indexer-1");
+
+        nowMicros += TimeUnit.HOURS.toMicros(1);
+        runFor(1_000, () -> {});
+        restartMember(0);
+        sendHeartbeat(0);
+        runFor(2_000, () -> {});
+        assertThat(listDeadNodes()).doesNotContain("indexer-1");
+    }
+
+    private List<String> listDeadNodes() {
+        member.handleMessage(
+                session,
+                ClientMessage.newBuilder()
+                        .setRequest(Request.newBuilder().setGetStatus(Request.GetStatus.getDefaultInstance()))
+                        .build());
+        return messages.getLast().getReplies(0).getStatus().getNodesList().stream()
+                .filter(node -> !node.getIsAlive())
+                .map(node -> node.getReport().getNode().getName())
+                .toList();
     }
 
     private void restartMember(long wallClockStepMicros) {

@@ -107,6 +107,28 @@ class NodeRegistryTest {
         assertThat(registry.getDuplicates().listNodes()).isEmpty();
     }
 
+    @Test
+    void theOlderProcessKeepsItsNameIfADuplicateConnectsFirst() {
+        NodeReport original = createReport("first:7000", IndexerState.INDEXER_READY).toBuilder()
+                .setUptimeMicros(60_000_000)
+                .build();
+        NodeReport duplicate = createReport("second:7000", IndexerState.INDEXER_READY);
+        assertOwner(new NodeRegistry(Duration.ofSeconds(10), () -> 0), original, duplicate, original, duplicate);
+    }
+
+    @Test
+    void theOlderProcessDoesNotRegainANameThatItLostWhileSilent() {
+        AtomicLong nowMicros = new AtomicLong();
+        NodeRegistry registry = new NodeRegistry(Duration.ofSeconds(10), nowMicros::get);
+        NodeReport original = createReport("first:7000", IndexerState.INDEXER_READY).toBuilder()
+                .setUptimeMicros(60_000_000)
+                .build();
+        NodeReport successor = createReport("second:7000", IndexerState.INDEXER_READY);
+        assertOwner(registry, original, original);
+        nowMicros.set(NodeRegistry.ALIVE_TIMEOUT_MICROS + 1);
+        assertOwner(registry, successor, successor, original);
+    }
+
     private static NodeReport createReport(String address, Role role) {
         NodeReport.Builder report = createReport(address, IndexerState.INDEXER_READY).toBuilder();
         report.getNodeBuilder().setRoles(0, role.getWireName());

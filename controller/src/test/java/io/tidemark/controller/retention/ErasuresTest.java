@@ -28,6 +28,8 @@ import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.IdentifiedCommand;
 import io.tidemark.controller.proto.Placement;
 import io.tidemark.controller.proto.Reply;
+import io.tidemark.controller.proto.StateSnapshot;
+import io.tidemark.controller.sequencer.StoredFormat;
 import io.tidemark.controller.state.ControllerState;
 import io.tidemark.node.Settings;
 import io.tidemark.testsupport.ExpectedFailure;
@@ -39,6 +41,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every entry is applied to a state that was restored from a snapshot, and to one that never was. */
 class ErasuresTest {
@@ -48,7 +52,7 @@ class ErasuresTest {
     private static final NodeInfo LOG_NODE =
             NodeInfo.newBuilder().setName("log").setAddress("log:1").build();
 
-    private final ControllerState state = ControllerState.createCluster(
+    private ControllerState state = ControllerState.createCluster(
             Genesis.newBuilder().setPartitionCount(2).build());
     private final NodeReport.Builder reader = NodeReport.newBuilder().setNode(READER);
     private final NodeReport.Builder logNode = NodeReport.newBuilder().setNode(LOG_NODE);
@@ -338,6 +342,108 @@ class ErasuresTest {
                 .hasSize(1);
     }
 
+    /** Release 0.5.0 stored no {@code wrap_partition_count}, and release 0.6.0 may have raised the count since. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void purgeCoversTheWrappedPartitionsOfADropOfAnEarlierRelease(boolean isRaisedBeforeSnapshot) {
+        executeCommand(ControllerFixtures.createCollection("third", 1));
+        executeCommand(ControllerFixtures.createCollection("wrapped", 2));
+        executeCommand(ControllerFixtures.dropCollection(4));
+        Command raise = Command.newBuilder()
+                .setChangeTopology(ChangeTopology.newBuilder().setPartitionCount(4))
+                .build();
+        if (isRaisedBeforeSnapshot) {
+            executeCommand(raise);
+        }
+        StateSnapshot.Builder snapshot = state.buildSnapshot().toBuilder();
+        snapshot.getErasuresBuilder().getDropsBuilder(0).getCollectionBuilder().clearWrapPartitionCount();
+        state = new ControllerState(snapshot.build());
+        executeCommand(raise);
+
+        startPurge("wrapped");
+        advanceClock(Duration.ofMinutes(6));
+
+        assertThat(getPlan().getTargetsMap()).containsOnlyKeys(0, 1);
+    }
+
+    @Test
+    void purgeCoversASegmentOfADropThatAnEarlierErasureMissed() {
+        flushPartitions(
+                createSegment("a1-missed").toBuilder().addCollectionIds(1).build());
+        executeCommand(ControllerFixtures.dropCollection(1));
+        StateSnapshot.Builder snapshot = state.buildSnapshot().toBuilder();
+        snapshot.getErasuresBuilder().clearDrops();
+        state = new ControllerState(snapshot.build());
+
+        long purgeTs = startPurge("second").getTs();
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+
+        assertThat(listBlockers(purgeTs)).contains("SEGMENTS ");
+    }
+
+    @Test
+    void purgeStartsAgainWhenAHiddenCollectionOfItsNameIsDropped() {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        executeCommand(ControllerFixtures.createCollection("third", 1));
+        Command.Builder hidden = ControllerFixtures.createCollection("first~0123456789abcdef", 1).toBuilder();
+        hidden.getCreateCollectionBuilder().setTtlMs(Duration.ofHours(1).toMillis());
+        executeCommand(hidden.build());
+        long purgeTs = startPurge("first").getTs();
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        assertThat(listBlockers(purgeTs)).containsExactly("SEGMENTS ");
+
+        advanceClock(Duration.ofHours(1));
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        assertThat(getPlan().getTargetsMap()).containsOnlyKeys(0, 1);
+        assertThat(listBlockers(purgeTs)).isEmpty();
+    }
+
+    @Test
+    void purgeWaitsForAProcessWhoseNameAnotherHasTakenUntilItIsDrained() {
+        long purgeTs = purgeAfterReaderMoves(2);
+        assertThat(listBlockers(purgeTs)).containsExactly("ABSENT_NODE reader@old:1");
+        assertThat(getStatus().getCacheNodesList()).contains("reader@old:1");
+
+        executeCommand(Command.newBuilder()
+                .setChangeTopology(
+                        ChangeTopology.newBuilder().setNodeName("reader@old:1").setIsDraining(true))
+                .build());
+        assertThat(listBlockers(purgeTs)).isEmpty();
+    }
+
+    @Test
+    void purgeDoesNotWaitForTheOldAddressOfADataDirectory() {
+        assertThat(listBlockers(purgeAfterReaderMoves(1))).isEmpty();
+    }
+
+    @Test
+    void purgeWaitsForTheCachesOfAnotherRoleAlsoWhileTheirNodeIsAbsent() {
+        reader.setNode(NodeInfo.newBuilder().setName("broker").addRoles("broker"))
+                .setDirectoryId(1)
+                .putCleanedTs("unused-caches", 0);
+        long purgeTs = startPurge("first").getTs();
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        assertThat(listBlockers(purgeTs)).contains("NODE broker");
+
+        isReaderAlive = false;
+        assertThat(listBlockers(purgeTs)).contains("ABSENT_NODE broker");
+    }
+
+    private long purgeAfterReaderMoves(long newDirectoryId) {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        reader.setDirectoryId(1).getNodeBuilder().setAddress("old:1");
+        advanceClock(Duration.ZERO);
+        reader.setDirectoryId(newDirectoryId).getNodeBuilder().setAddress("new:1");
+        long purgeTs = startPurge("first").getTs();
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        return purgeTs;
+    }
+
     private void holdPin(long pinnedTs, int hourCount) {
         for (int hour = 0; hour < hourCount; hour++) {
             executeCommand(ControllerFixtures.setPin(
@@ -448,6 +554,7 @@ class ErasuresTest {
 
     private Entry.Builder createEntry() {
         return Entry.newBuilder()
+                .setFormatVersion(StoredFormat.VERSION)
                 .setClockTs(clockTs)
                 .setMaxPinnedLogBytes(SETTINGS.maxPinnedLogBytes())
                 .setSnapshotRetentionMicros(TimeUnit.MICROSECONDS.convert(SETTINGS.snapshotRetention()))

@@ -150,6 +150,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [What the fixes of 0.5.0 cost together](cost-of-0.5.0.md)
 - [The failure scenarios on 0.5.0 (K39 to K41, K48, K66, K67, K69 to K71)](scenario-runs-of-0.5.0.md)
 - [One command that times any release](timing-releases.md)
+- [Where the main job's time goes](time-breakdown.md)
 
 ## Testing
 

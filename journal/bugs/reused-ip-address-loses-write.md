@@ -11,7 +11,7 @@ certificate serves all nodes.
 refuses another address before any handler runs. A field in `MemberStatus`, as the report suggests, would have left the same hole in
 the poll for the cluster id, which counts a majority of replies.
 
-**Cost.** One header in each call; not measured by itself. `--controllers` must spell each address as that controller's `--host` does,
+**Cost.** One header in each call, whose cost was [below the noise](../time-breakdown.md#method) of three alternating pairs. `--controllers` must spell each address as that controller's `--host` does,
 on every node. The controllers themselves always needed that.
 
 **Test.** `RecipientCheckTest`.

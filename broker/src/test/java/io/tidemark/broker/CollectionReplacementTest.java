@@ -160,6 +160,20 @@ class CollectionReplacementTest extends BrokerFixture {
         assertThat(sendRequest("GET", TICKETS, null).raw().body()).contains("\"created_ts\":3,\"identity_ts\":5,");
     }
 
+    @Test
+    void writeThatNamesAnIdentityNeverReachesAReplacement() {
+        String path = TICKETS + "/write?if_identity_ts="
+                + sendRequest("GET", TICKETS, null).requireSuccess().get("identity_ts");
+        Map<String, Object> write = Map.of("deletes", List.of("new"));
+        sendRequest("POST", path, write).requireSuccess();
+        publishDuringNextAppend();
+
+        assertThat(sendRequest("POST", path, write).requireError(404, "collection_not_found"))
+                .contains("dropped or replaced");
+
+        assertThat(listHitIds(Map.of("min_ts", log.getLatestTs()))).containsExactly("new");
+    }
+
     private Response replaceWithoutReply(Runnable action) {
         controller.commandAction = () -> {
             action.run();

@@ -61,6 +61,23 @@ class ReindexStepTest extends BrokerFixture {
     }
 
     @Test
+    void feedOfTheCopyShowsItsRows() {
+        writeDocuments(List.of(Map.of("id", "a", "text", "", "attributes", Map.of("status", "open"))));
+        controller.commandAction = () -> {
+            if (controller.commands.getLast().hasHoldWrites()) {
+                throw new TidemarkException(ErrorCode.UNAVAILABLE, "No leader");
+            }
+        };
+        sendStep(Map.of("copy", COPY_NAME, "after_ts", copy.getCreatedTs())).requireError(503, "unavailable");
+
+        String path = "/v1/collections/" + COPY_NAME + "/changes?after_ts="
+                + controller.findCollection(COPY_NAME).getPublishedTs();
+
+        assertThat(sendRequest("GET", path, null).requireSuccess().findValuesAsString("status"))
+                .containsExactly("open");
+    }
+
+    @Test
     void fencedStepEnds() {
         loadDocuments(1, 1);
         log.appendAction = () -> {

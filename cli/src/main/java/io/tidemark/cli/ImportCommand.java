@@ -16,6 +16,7 @@ import io.tidemark.cli.importer.StoredCollection;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.WriteRequest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -23,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -95,10 +98,20 @@ public final class ImportCommand implements Callable<Integer> {
                 TidemarkClient versionClient =
                         brokers.createClient(ClientOptions.DEFAULT.withMaxAttemptCount(VERSION_READ_ATTEMPT_COUNT));
                 ImportCounts counts = new ImportCounts()) {
-            BatchWriter writer = createWriter(client, versionClient, collection, counts, batchSize, concurrency);
+            // The import needs the writer, whose requests name the collection that the import has opened.
+            CompletableFuture<CollectionImport> startedImport = new CompletableFuture<>();
+            BatchWriter writer = createWriter(
+                    request -> startedImport.join().commitWrite(request),
+                    client,
+                    versionClient,
+                    collection,
+                    counts,
+                    batchSize,
+                    concurrency);
             Stopwatch stopwatch = Stopwatch.createStarted();
             boolean isSearchable;
             try (CollectionImport target = new CollectionImport(client, options, writer, errors::println)) {
+                startedImport.complete(target);
                 writeFiles(inputs, reader, target, writer, counts);
                 isSearchable = target.finishImport();
             }
@@ -118,6 +131,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     static BatchWriter createWriter(
+            ToLongFunction<WriteRequest> writeRequest,
             TidemarkClient client,
             TidemarkClient versionClient,
             String collection,
@@ -126,7 +140,7 @@ public final class ImportCommand implements Callable<Integer> {
             int concurrency) {
         StoredCollection stored = new StoredCollection.Remote(versionClient, collection);
         FencedWriter fencedWriter = new FencedWriter(
-                request -> client.write(collection, request),
+                writeRequest,
                 stored::getLatestTs,
                 afterTs -> client.getChanges(collection, afterTs, CHANGE_PAGE_SIZE),
                 Uninterruptibles::sleepUninterruptibly);

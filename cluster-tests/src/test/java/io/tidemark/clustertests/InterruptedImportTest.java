@@ -94,6 +94,7 @@ class InterruptedImportTest {
 
         assertThat(result.exitStatus()).isEqualTo(1);
         assertThat(result.errors()).contains("dropped during the import");
+        assertThat(client.getCollection("dropped").documentCount()).isZero();
     }
 
     @Test

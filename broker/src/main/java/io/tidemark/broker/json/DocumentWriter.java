@@ -57,7 +57,7 @@ public final class DocumentWriter {
             if (!operation.getIsPatch()) {
                 writeText(json, operation.getText());
             }
-            writeAttributes(json, operation.getAttributes());
+            writeAttributes(json, CopiedRows.removePrefix(operation.getAttributes()));
             writeVector(json, "vector", operation.getVector());
         }
         if (operation.hasVersion()) {

@@ -1,5 +1,8 @@
 package io.tidemark.broker.write;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.CollectionIdentity;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.broker.catalog.ClientVectors;
@@ -7,10 +10,30 @@ import io.tidemark.broker.catalog.CollectionTextFields;
 import java.util.List;
 import java.util.OptionalLong;
 
-/** A validated write. Its operations have distinct ids, and no partition yet. */
-public record WriteRequest(List<Operation.Builder> operations, int timeoutMs, OptionalLong commitDeadlineTs) {
-    /** Checks the texts and vectors against the collection's settings, and copies those settings into the operations. */
+/**
+ * A validated write. Its operations have distinct ids, and no partition yet.
+ *
+ * @param ifIdentityTs that of the only collection that the write may change
+ */
+public record WriteRequest(
+        List<Operation.Builder> operations, int timeoutMs, OptionalLong commitDeadlineTs, OptionalLong ifIdentityTs) {
+    public WriteRequest(List<Operation.Builder> operations, int timeoutMs, OptionalLong commitDeadlineTs) {
+        this(operations, timeoutMs, commitDeadlineTs, OptionalLong.empty());
+    }
+
+    public WriteRequest withIfIdentityTs(OptionalLong ts) {
+        return new WriteRequest(operations, timeoutMs, commitDeadlineTs, ts);
+    }
+
+    /** Checks the identity, and the texts and vectors against the collection's settings, and copies those settings into the operations. */
     void bindCollection(Collection collection) {
+        long identityTs = CollectionIdentity.getIdentityTs(collection);
+        if (ifIdentityTs.orElse(identityTs) != identityTs) {
+            throw new TidemarkException(
+                    ErrorCode.COLLECTION_NOT_FOUND,
+                    "Collection '" + collection.getName() + "' has identity_ts " + identityTs + ", not if_identity_ts "
+                            + ifIdentityTs.getAsLong() + ": it was dropped or replaced");
+        }
         int upsertIndex = 0;
         int patchIndex = 0;
         for (Operation.Builder operation : operations) {

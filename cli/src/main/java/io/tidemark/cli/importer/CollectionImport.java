@@ -7,6 +7,7 @@ import io.tidemark.client.DenseVector;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.WriteRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,7 +32,7 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
     private final BatchWriter writer;
     private final Consumer<String> messages;
     private final SettingsBinder binder;
-    private @Nullable CollectionInfo info;
+    private volatile @Nullable CollectionInfo info;
     private @Nullable CheckpointedWriter checkpointedWriter;
 
     public CollectionImport(TidemarkClient client, Options options, BatchWriter writer, Consumer<String> messages) {
@@ -89,16 +90,29 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
         return true;
     }
 
-    /** Writes name only the collection, so those after a replacement, or a drop and a new creation, succeed. */
+    /** Writes to the collection that the import has opened, and to no other one of its name. Any thread may call this. */
+    public long commitWrite(WriteRequest request) {
+        try {
+            return client.write(
+                    options.collection(), request, Objects.requireNonNull(info).identityTs());
+        } catch (TidemarkClientException failure) {
+            throw failure.getCode().equals("collection_not_found") ? createDropFailure() : failure;
+        }
+    }
+
     private CollectionInfo getOpenedCollection() {
         CollectionInfo current = findCollection(client, options.collection());
         if (current == null
                 || current.identityTs() != Objects.requireNonNull(info).identityTs()) {
-            throw new ImportException(
-                    options.collection(),
-                    "the collection was dropped during the import, or replaced, with the rows before that; import all rows again");
+            throw createDropFailure();
         }
         return current;
+    }
+
+    private ImportException createDropFailure() {
+        return new ImportException(
+                options.collection(),
+                "the collection was dropped during the import, or replaced, with the rows before that; import all rows again");
     }
 
     private CollectionSettings openCollection(CollectionSettings settingsIfNew) {

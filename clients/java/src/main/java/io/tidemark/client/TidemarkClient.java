@@ -183,7 +183,16 @@ public final class TidemarkClient implements AutoCloseable {
      * ApiError#commitDeadlineTs}. A later write of one of its ids waits for that timestamp.
      */
     public long write(String collection, WriteRequest request) {
-        long commitTs = writes.commitWrite(formatPath(collection, ""), request);
+        return commitWrite(collection, request, null);
+    }
+
+    /** Fails with {@code collection_not_found} unless the collection has this {@link CollectionInfo#identityTs} at the commit. */
+    public long write(String collection, WriteRequest request, long ifIdentityTs) {
+        return commitWrite(collection, request, ifIdentityTs);
+    }
+
+    private long commitWrite(String collection, WriteRequest request, @Nullable Long ifIdentityTs) {
+        long commitTs = writes.commitWrite(formatPath(collection, ""), request, ifIdentityTs);
         if (readsOwnWrites) {
             commits.recordCommit(collection, commitTs);
         }

@@ -6,6 +6,7 @@ import io.tidemark.client.BrokerTransport.Call;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -57,7 +58,7 @@ final class WriteSender {
     }
 
     /** Returns the commit timestamp. The caller orders later writes itself if {@code request} has its own deadline. */
-    long commitWrite(String collectionPath, WriteRequest request) {
+    long commitWrite(String collectionPath, WriteRequest request, @Nullable Long ifIdentityTs) {
         String path = collectionPath + "/write";
         int timeoutMs = getTimeoutMs(request);
         Supplier<Call> timestampCall = () -> createTimestampCall(path, timeoutMs);
@@ -72,7 +73,7 @@ final class WriteSender {
         if (ownDeadlineTs != null) {
             try {
                 return recordTimestamp(transport
-                        .executeCall(createCall(path, request), CommitResponse.class)
+                        .executeCall(createCall(path, request, ifIdentityTs), CommitResponse.class)
                         .commitTs());
             } catch (TidemarkClientException failure) {
                 throw failure.isOutcomeUnknown()
@@ -86,7 +87,7 @@ final class WriteSender {
             readTimestamp(timestampCall.get());
         }
         Attempts attempts = new Attempts(
-                deadlineTs -> createCall(path, request.withCommitDeadlineTs(deadlineTs)),
+                deadlineTs -> createCall(path, request.withCommitDeadlineTs(deadlineTs), ifIdentityTs),
                 Math.max(timeoutMs, MIN_COMMIT_WINDOW_MS),
                 () -> streamKeys(collectionPath, request));
         return recordTimestamp(attempts.commitRequest(CommitResponse.class).commitTs());
@@ -292,24 +293,29 @@ final class WriteSender {
     }
 
     /** If the operations alone fill the body, the other fields become query parameters. */
-    private static Call createCall(String path, WriteRequest request) {
+    private static Call createCall(String path, WriteRequest request, @Nullable Long ifIdentityTs) {
+        StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+        if (ifIdentityTs != null) {
+            query.add("if_identity_ts=" + ifIdentityTs);
+        }
+        String target = path + query;
         int timeoutMs = getTimeoutMs(request);
         byte[] body = Json.MAPPER.writeValueAsBytes(request);
         if (body.length > MAX_REQUEST_BYTES) {
             ObjectNode operations = Json.MAPPER.valueToTree(request);
             operations.removeIf(field -> !field.isArray() || field.isEmpty());
-            String query = "?timeout_ms=" + timeoutMs + "&commit_deadline_ts=" + request.commitDeadlineTs();
+            query.add("timeout_ms=" + timeoutMs).add("commit_deadline_ts=" + request.commitDeadlineTs());
             if (operations.size() == 1
                     && request.patches().size() == 1
                     && operations.path("patches").path(0) instanceof ObjectNode patch
                     && patch.hasNonNull("if_commit_ts")) {
-                query += "&if_commit_ts=" + patch.remove("if_commit_ts");
+                query.add("if_commit_ts=" + patch.remove("if_commit_ts"));
             }
             byte[] compactBody = Json.MAPPER.writeValueAsBytes(operations);
             if (compactBody.length <= MAX_REQUEST_BYTES) {
                 return new Call("POST", path + query, compactBody, timeoutMs, false);
             }
         }
-        return new Call("POST", path, body, timeoutMs, false);
+        return new Call("POST", target, body, timeoutMs, false);
     }
 }

@@ -35,7 +35,7 @@ public record WriteRoutes(
                         Method.POST,
                         path + "/write",
                         "write",
-                        List.of("timeout_ms", "commit_deadline_ts", "if_commit_ts"),
+                        List.of("timeout_ms", "commit_deadline_ts", "if_commit_ts", "if_identity_ts"),
                         this::commitWrite),
                 new JsonRoute(
                         Method.GET,
@@ -51,6 +51,7 @@ public record WriteRoutes(
                 .orElse(WriteParser.DEFAULT_TIMEOUT_MS);
         OptionalLong commitDeadlineTs = exchange.getIntegerParameter("commit_deadline_ts", 0, JsonInput.MAX_TIMESTAMP);
         OptionalLong ifCommitTs = exchange.getIntegerParameter("if_commit_ts", 0, JsonInput.MAX_TIMESTAMP);
+        OptionalLong ifIdentityTs = exchange.getIntegerParameter("if_identity_ts", 0, JsonInput.MAX_TIMESTAMP);
         byte[] body = exchange.readBody();
         // The timeout starts after the upload, so that a slow link cannot use it up.
         long arrivalNanos = System.nanoTime();
@@ -70,7 +71,7 @@ public record WriteRoutes(
                 ? parsed.deadline()
                 : exchange.delayGuard().limitDeadline(parsed.deadline());
         long commitTs = new PatchGuard(view, collections, writes, documents)
-                .commitWrite(name, parsed.request(), deadline, exchange.memory());
+                .commitWrite(name, parsed.request().withIfIdentityTs(ifIdentityTs), deadline, exchange.memory());
         return json -> json.writeNumberProperty("commit_ts", commitTs);
     }
 

@@ -52,6 +52,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Build under a hidden name, then publish at one timestamp](publish-at-one-timestamp.md)
 - [A collection is its loaded segments, and then its log](bulk-load.md)
 - [Reindex by copying states, and switch on a condition](reindex.md)
+- [One identity for a collection, and conditions that name it](collection-identity.md)
 - [Cluster identity](cluster-identity.md)
 - [The loss of all controllers](controller-loss.md)
 - [Only a random id identifies a history or a disk](rollbacks-and-foreign-disks.md)

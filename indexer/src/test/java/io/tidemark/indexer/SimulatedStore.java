@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** An object store in memory, whose client can crash between any two requests. */
@@ -24,6 +25,9 @@ final class SimulatedStore implements ObjectStore {
     final NavigableMap<String, byte[]> objects = new TreeMap<>();
     /** Once this many requests have succeeded, all further ones fail. */
     int remainingRequestCount = Integer.MAX_VALUE;
+
+    /** Gets each key after its request has arrived, and before it is deleted. */
+    Consumer<String> deletionListener = _ -> {};
 
     /** Has every segment file that was ever uploaded. Only assertions read it. */
     private final Path archiveDirectory;
@@ -82,6 +86,7 @@ final class SimulatedStore implements ObjectStore {
     public void deleteObjects(List<String> keys) throws IOException {
         for (String key : keys) {
             beginRequest();
+            deletionListener.accept(key);
             objects.remove(key);
         }
     }

@@ -35,6 +35,7 @@ import io.tidemark.integrity.DamagedObjectException;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.Settings;
 import io.tidemark.storage.ObjectStore;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.FakeLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -180,6 +181,30 @@ class StoreFaultSimulationTest {
 
         assertThat(listDamagedSegments()).hasSize(1).allMatch(DamagedSegment::isLost);
         assertThat(store.objects.keySet()).doesNotContainAnyElementsOf(ObjectKeys.listKeys(List.of(replaced)));
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "0.6-backup/n1_rollback_during_garbage_collection",
+            message = "the damage after the rollback")
+    void aRollbackJustBeforeADeletionLosesNothingThatTheLogCompletes() throws IOException {
+        startCluster(3);
+        writeRecordsThatLeaveTheLog();
+        Map<String, byte[]> copy = Map.copyOf(store.objects);
+        SegmentInfo replaced = controller.getManifest(0).getSegments(0);
+        commitEdit(indexer.mergeSegments(0, new MergePolicy.Merge(List.of(replaced), true), 1));
+        store.deletionListener = key -> {
+            if (key.equals(replaced.getName() + ".rows")) {
+                store.deletionListener = _ -> {};
+                store.objects.clear();
+                store.objects.putAll(copy);
+            }
+        };
+        runTicks(3);
+        restartIndexer(true);
+        repairAllDamage();
+
+        assertThat(listDamagedSegments()).as("the damage after the rollback").isEmpty();
     }
 
     private void writeRecordsThatLeaveTheLog() throws IOException {

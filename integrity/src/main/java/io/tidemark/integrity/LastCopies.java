@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Precedes the deletion of a cache that its node does not use. The store may have lost an object that no inventory has
- * reported yet, so a copy of a current object may go only once the store lists that object, without a damage record.
+ * reported yet, so a copy of a current object may go only once the store has that object, without a damage record.
  */
 public final class LastCopies {
     private static final Logger LOG = LoggerFactory.getLogger(LastCopies.class);
@@ -28,9 +28,11 @@ public final class LastCopies {
      *
      * @param directories segment directories, each named by its partition
      * @param store null on a node without access to the store, which keeps all copies of current objects
+     * @param readsObjects whether to verify the content of the store's objects, and not only their sizes
      */
     public static Set<Path> uploadLastCopies(
-            List<Path> directories, ControllerClient controller, @Nullable VerifiedStore store) throws IOException {
+            List<Path> directories, ControllerClient controller, @Nullable VerifiedStore store, boolean readsObjects)
+            throws IOException {
         Set<Path> requiredFiles = new HashSet<>();
         for (PartitionManifest manifest : ControllerCalls.awaitResult(controller.fetchManifests())) {
             for (Path directory : directories) {
@@ -39,7 +41,8 @@ public final class LastCopies {
                 }
                 for (SegmentObject object : SegmentObject.listObjects(manifest)) {
                     Path file = directory.resolve(object.getKey());
-                    if (Files.exists(file) && (store == null || !tryEnsureStored(store, manifest, object, directory))) {
+                    if (Files.exists(file)
+                            && (store == null || !tryEnsureStored(store, manifest, object, directory, readsObjects))) {
                         requiredFiles.add(file);
                     }
                 }
@@ -49,12 +52,17 @@ public final class LastCopies {
     }
 
     private static boolean tryEnsureStored(
-            VerifiedStore store, PartitionManifest manifest, SegmentObject object, Path directory) {
+            VerifiedStore store,
+            PartitionManifest manifest,
+            SegmentObject object,
+            Path directory,
+            boolean readsObjects) {
         String key = object.getKey();
         try {
             if (DamagedSegment.listDamagedObjects(manifest).contains(object)
                     || store.getObjectStore().listObjectSizes(key).getOrDefault(key, -1L)
-                            != object.file().getSizeBytes()) {
+                            != object.file().getSizeBytes()
+                    || (readsObjects && !store.isObjectValid(object))) {
                 store.uploadCopy(object, directory);
             }
             return true;

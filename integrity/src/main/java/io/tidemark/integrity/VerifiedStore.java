@@ -138,6 +138,16 @@ public final class VerifiedStore {
         }
     }
 
+    /** Reads the whole object, and reports nothing. */
+    boolean isObjectValid(SegmentObject object) throws IOException {
+        try {
+            verifyObject(object, _ -> {});
+            return true;
+        } catch (DamagedObjectException _) {
+            return false;
+        }
+    }
+
     private void verifyObjectOrReportDamage(SegmentObject object) throws IOException {
         try {
             verifyObject(object, _ -> {});

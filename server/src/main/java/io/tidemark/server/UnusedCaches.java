@@ -81,7 +81,8 @@ final class UnusedCaches {
         // In this order, the manifests are at least as new as the timestamp.
         long ts = controller.getView().getLatestCut().getTs();
         try {
-            Set<Path> requiredFiles = LastCopies.uploadLastCopies(directories, controller, store);
+            Set<Path> requiredFiles =
+                    LastCopies.uploadLastCopies(directories, controller, store, /* readsObjects= */ true);
             for (Path directory : List.copyOf(directories)) {
                 deleteFiles(directory, requiredFiles);
             }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnusedCachesTest {
     @TempDir
@@ -69,15 +70,20 @@ class UnusedCachesTest {
     }
 
     /** No inventory has reported the loss. */
-    @Test
-    void uploadsTheLastCopyOfAnObjectBeforeItDeletesTheCache() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void uploadsTheLastCopyOfAnObjectBeforeItDeletesTheCache(boolean isCorrupt) throws IOException {
         Path file = createCurrentCopy();
         ObjectStore store = ObjectStore.open(directory.resolve("store").toString());
+        byte[] content = Files.readAllBytes(file);
+        if (isCorrupt) {
+            Files.write(directory.resolve("store/a1-p0-1.rows"), new byte[content.length]);
+        }
 
         new UnusedCaches(directory, Set.of(Role.VECTOR_READER), controller)
                 .deleteCaches(new VerifiedStore(store, controller));
 
-        assertThat(directory.resolve("store/a1-p0-1.rows")).hasSize(256);
+        assertThat(directory.resolve("store/a1-p0-1.rows")).hasBinaryContent(content);
         assertThat(file).doesNotExist();
     }
 

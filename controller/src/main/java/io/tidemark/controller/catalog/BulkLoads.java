@@ -125,6 +125,9 @@ public final class BulkLoads {
             if (task != null && isOwnedBy(task, command) && task.getReport().getIndex() == report.getIndex()) {
                 checkSegment(load, report);
                 if (report.getIsFinished() && report.getPhase() == LoadPhase.LOAD_PUBLISHING) {
+                    if (tracksIdentity) {
+                        manifests.checkUndamaged(collection);
+                    }
                     publishCollection(collection, command, ts, changes);
                 }
                 task.setReport(report);

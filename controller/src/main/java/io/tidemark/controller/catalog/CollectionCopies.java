@@ -62,18 +62,37 @@ public record CollectionCopies(Catalog catalog) {
     }
 
     /**
-     * Returns the hidden collections that may have documents of {@code originalName}.
+     * Returns the hidden collections that may have documents of {@code name}: those built for it, for its previous name, or from it.
      *
-     * @param includesAllHidden false for an entry of release 0.6.0, which lists only the copies
+     * @param includesAllHidden false for an entry of release 0.6.0, which lists only the copies under that name
      */
-    public List<Long> listCopyIds(String originalName, boolean includesAllHidden) {
+    public List<Long> listCopyIds(String name, boolean includesAllHidden) {
+        Collection live = includesAllHidden ? catalog.findCollection(name) : null;
         return Streams.stream(catalog.listCollections())
                 .filter(collection ->
-                        (includesAllHidden ? CollectionNames.isHidden(collection.getName()) : isCopy(collection))
-                                && CollectionNames.getBaseName(collection.getName())
-                                        .equals(originalName))
+                        includesAllHidden ? CollectionNames.isHidden(collection.getName()) : isCopy(collection))
+                .filter(hidden -> CollectionNames.getBaseName(hidden.getName()).equals(name)
+                        || (live != null && precedesRename(hidden, live)))
                 .map(Collection::getId)
                 .toList();
+    }
+
+    private static boolean precedesRename(Collection hidden, Collection renamed) {
+        return hidden.getReindexSourcesList().stream().anyMatch(source -> source.getId() == renamed.getId())
+                || (hidden.getCreatedTs() <= renamed.getPublishedTs()
+                        && CollectionNames.getBaseName(hidden.getName()).equals(renamed.getSourceName()));
+    }
+
+    /** Returns the live collections that have taken another name. */
+    public List<Collection> listRenamedCollections() {
+        return Streams.stream(catalog.listCollections())
+                .filter(collection -> !collection.getSourceName().isEmpty())
+                .toList();
+    }
+
+    public boolean isHidden(long collectionId) {
+        Collection collection = catalog.findCollection(collectionId);
+        return collection != null && CollectionNames.isHidden(collection.getName());
     }
 
     private static boolean isCopy(Collection collection) {

@@ -1,6 +1,10 @@
 package io.tidemark.controller.catalog;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.Partitioning;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
@@ -161,6 +165,20 @@ public final class Manifests {
                     .toList();
         }
         return damagedSegments;
+    }
+
+    /** Precedes a publication, which must not report success for such a collection, or drop an intact one for it. */
+    void checkUndamaged(Collection collection) {
+        for (DamagedSegment segment : listDamagedSegments()) {
+            if (!segment.isHistory()
+                    && Partitioning.hasPartition(collection, segment.partition(), manifests.size())
+                    && segment.mayHaveCollection(collection)) {
+                throw new TidemarkException(
+                        ErrorCode.UNAVAILABLE,
+                        "Segment " + segment.info().getName() + " of '" + collection.getName()
+                                + "' is damaged in the object store; wait for its repair, or build the collection again");
+            }
+        }
     }
 
     public long getVersion() {

@@ -1,5 +1,6 @@
 package io.tidemark.controller.catalog;
 
+import io.tidemark.api.CollectionNames;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.CollectionIdentity;
@@ -9,7 +10,7 @@ import io.tidemark.controller.proto.ViewUpdate;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes a collection if the one that it drops is in the state that the command names. */
-public record Publications(Catalog catalog, CollectionCopies copies) {
+public record Publications(Catalog catalog, CollectionCopies copies, Manifests manifests) {
     /** The records of the log, including those of the command's own cut. */
     public interface RecordHistory {
         boolean mayHaveRecordAfter(long collectionId, long afterTs);
@@ -23,10 +24,15 @@ public record Publications(Catalog catalog, CollectionCopies copies) {
             long ts,
             ViewUpdate.Builder changes) {
         // A repeated publication must fail for its source, which tells the broker to look for the earlier one.
-        catalog.checkSource(command, ts);
+        Collection source = catalog.checkSource(command, ts);
         Collection original =
                 copies.checkPublication(command, id -> records.mayHaveRecordAfter(id, command.getCopiedThroughTs()));
-        checkPredecessor(command, catalog.findCollection(command.getName()), records);
+        Collection predecessor = catalog.findCollection(command.getName());
+        checkPredecessor(command, predecessor, records);
+        if (tracksIdentity
+                && (predecessor == null ? CollectionNames.isHidden(source.getName()) : command.getDropsPredecessor())) {
+            manifests.checkUndamaged(source);
+        }
         return catalog.publishCollection(command, tracksIdentity ? original : null, ts, changes);
     }
 

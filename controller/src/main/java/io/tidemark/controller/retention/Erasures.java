@@ -2,6 +2,8 @@ package io.tidemark.controller.retention;
 
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.CollectionNames;
 import io.tidemark.api.ErrorCode;
@@ -190,9 +192,23 @@ public final class Erasures {
         pending.add(pending.removeLast().toBuilder().addAllCopyIds(copyIds).build());
     }
 
-    /** Must follow {@link #startPurge}. The name of such a collection is unknown, so it may be the purged one. */
-    public void addUnrecordedDrops(Manifests manifests, LongPredicate isLive) {
+    /**
+     * Must follow {@link #startPurge}. Adds the partitions with data whose name is unknown, so that it may be the purged one. That is
+     * the case for an unrecorded drop and, from a rename until the next scheduled erasure, for the renamed collection and every drop.
+     */
+    public void addUnnamedData(Manifests manifests, Iterable<Collection> liveCollections, LongPredicate isLive) {
         BitSet partitions = selectUnrecordedDrops(manifests, isLive);
+        List<Collection> dropped = Lists.transform(drops, ErasureSnapshot.Drop::getCollection);
+        List<Collection> renamed = Streams.stream(Iterables.concat(liveCollections, dropped))
+                .filter(collection -> collection.getPublishedTs() > erasedThroughTs
+                        && !collection.getSourceName().isEmpty()
+                        && !CollectionNames.getBaseName(collection.getSourceName())
+                                .equals(collection.getName()))
+                .toList();
+        if (!renamed.isEmpty()) {
+            Iterables.concat(renamed, dropped)
+                    .forEach(collection -> streamPartitions(collection).forEach(partitions::set));
+        }
         partitions.or(getPartitions(pending.getLast()));
         pending.add(pending.removeLast().toBuilder()
                 .setPartitions(ByteString.copyFrom(partitions.toByteArray()))
@@ -226,6 +242,16 @@ public final class Erasures {
                         .build());
             }
         }
+    }
+
+    /** Must follow the commands of the cut. Two purges that {@link #addPurge} has combined can still name an ended collection. */
+    public void retainCopies(LongPredicate isHidden) {
+        pending.replaceAll(erasure -> erasure.getCopyIdsList().stream().allMatch(isHidden::test)
+                ? erasure
+                : erasure.toBuilder()
+                        .clearCopyIds()
+                        .addAllCopyIds(Iterables.filter(erasure.getCopyIdsList(), isHidden::test))
+                        .build());
     }
 
     /** Must follow the commands of the cut. */

@@ -157,6 +157,9 @@ public final class ControllerState {
             erasures.applyDecisions(entry.getErasureDecisions(), ts, retention.getGcHorizonTs(), cutLog.listShards());
             erasures.removeDrainedNodes(topology, placement);
         }
+        if (StoredFormat.tracksIdentity(entry)) {
+            erasures.retainCopies(copies::isHidden);
+        }
         erasures.advanceErasures(retention.getGcHorizonTs(), manifests, selectLiveIds(entry), ts, changes);
         epochs.recordCut(entry, entryTerm != term, cut, changes);
         term = entryTerm;
@@ -387,7 +390,7 @@ public final class ControllerState {
                 result.setCollection(copies.fenceCopy(command.getFenceCopy(), tracksIdentity, ts, changes));
             case HOLD_WRITES -> copies.holdWrites(command.getHoldWrites(), ts, changes);
             case PUBLISH_COLLECTION -> {
-                result.setCollection(new Publications(catalog, copies)
+                result.setCollection(new Publications(catalog, copies, manifests)
                         .publishCollection(
                                 command.getPublishCollection(),
                                 (id, afterTs) ->
@@ -410,7 +413,9 @@ public final class ControllerState {
                 erasures.startPurge(name, catalog.findCollection(name), ts, cutLog.listShards())
                         .forEach(result::setCollection);
                 erasures.awaitCopies(copies.listCopyIds(name, tracksIdentity));
-                erasures.addUnrecordedDrops(manifests, selectLiveIds(entry));
+                if (tracksIdentity) {
+                    erasures.addUnnamedData(manifests, copies.listRenamedCollections(), selectLiveIds(entry));
+                }
             }
             case SET_INDEXING_PAUSED -> isIndexingPaused = command.getSetIndexingPaused();
             case REQUEST_FLUSH -> erasures.requireFlush(ts);

@@ -18,6 +18,7 @@ import io.tidemark.api.proto.LoadTaskReport;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.api.proto.PublishCollection;
+import io.tidemark.api.proto.ReportDamage;
 import io.tidemark.api.proto.UpdateLoad;
 import io.tidemark.controller.proto.CommandId;
 import io.tidemark.controller.proto.Entry;
@@ -27,6 +28,7 @@ import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.sequencer.StoredFormat;
 import io.tidemark.controller.state.ControllerState;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The state is restored from its snapshot before every command. */
@@ -161,6 +163,31 @@ class BulkLoadsTest {
                 .extracting(segment -> segment.getName() + " " + segment.getAfterTs() + " " + segment.getThroughTs())
                 .containsExactly(
                         "a1-p0-1 50 50", "a2-old 50 100", "a3-p0-1 100 100", "a4-p0-1 100 100", "a2-new 100 200");
+    }
+
+    @Test
+    void aLoadWithADamagedSegmentIsNotPublished() {
+        attachSegments(1);
+        ReportDamage.Builder damage = ReportDamage.newBuilder();
+        damage.addDamagedObjectsBuilder().setKey("a1-p0-1.rows");
+        var _ = submitCommand(Command.newBuilder().setReportDamage(damage));
+        UpdateLoad.Builder update = createUpdate(1, 0);
+        update.addReportsBuilder().setPhase(LoadPhase.LOAD_PUBLISHING).setIsFinished(true);
+        PublishCollection.Builder replacement = PublishCollection.newBuilder()
+                .setCollectionId(collection.getId())
+                .setName("articles")
+                .setDropsPredecessor(true)
+                .setCommitDeadlineTs(Long.MAX_VALUE);
+        var _ = submitCommand(createCollection("articles", 1).toBuilder());
+
+        assertThat(List.of(
+                        submitCommand(Command.newBuilder().setUpdateLoad(update)),
+                        submitCommand(Command.newBuilder().setPublishCollection(replacement))))
+                .allMatch(reply -> reply.getFailure().getMessage().contains("is damaged in the object store"));
+
+        var _ = submitCommand(
+                Command.newBuilder().setReportDamage(ReportDamage.newBuilder().addValidKeys("a1-p0-1.rows")));
+        assertThat(submitUpdate(update).getPhase()).isEqualTo(LoadPhase.LOAD_PUBLISHED);
     }
 
     private boolean isEditApplied(ManifestEdit.Builder edit) {

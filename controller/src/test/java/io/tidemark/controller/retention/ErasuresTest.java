@@ -18,6 +18,7 @@ import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.Pin;
+import io.tidemark.api.proto.PublishCollection;
 import io.tidemark.api.proto.ReportDamage;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.ShardReport;
@@ -431,6 +432,41 @@ class ErasuresTest {
 
         isReaderAlive = false;
         assertThat(listBlockers(purgeTs)).contains("ABSENT_NODE broker");
+    }
+
+    @Test
+    void purgeCoversADropUnderThePreviousNameOfItsCollection() {
+        executeCommand(ControllerFixtures.createCollection("third", 1));
+        executeCommand(ControllerFixtures.dropCollection(1));
+        executeCommand(ControllerFixtures.createCollection("first", 1));
+        executeCommand(Command.newBuilder()
+                .setPublishCollection(PublishCollection.newBuilder()
+                        .setCollectionId(4)
+                        .setName("renamed")
+                        .setCommitDeadlineTs(Long.MAX_VALUE))
+                .build());
+
+        startPurge("renamed");
+        advanceClock(Duration.ofMinutes(6));
+
+        assertThat(getPlan().getTargetsMap()).containsOnlyKeys(0, 1);
+    }
+
+    @Test
+    void purgesCompleteIfOneStartsInTheCutThatEndsAHiddenCollection() {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        Command.Builder hidden = ControllerFixtures.createCollection("first~0123456789abcdef", 1).toBuilder();
+        hidden.getCreateCollectionBuilder().setTtlMs(60_000);
+        executeCommand(hidden.build());
+        long earlierTs = startPurge("first").getTs();
+        clockTs += TimeUnit.MINUTES.toMicros(2);
+        long laterTs = startPurge("first").getTs();
+
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+
+        assertThat(listBlockers(earlierTs)).isEmpty();
+        assertThat(listBlockers(laterTs)).isEmpty();
     }
 
     private long purgeAfterReaderMoves(long newDirectoryId) {

@@ -190,6 +190,10 @@ final class ReindexReplay {
         } finally {
             newestFirst.forEach(Segment::close);
         }
+        // The source's records are void once its drop has left the view, which follows this truncation.
+        if (view.getLogTruncatedTs() >= copy.getCreatedTs()) {
+            throw new IOException("The log was truncated during the replay of partition " + sourcePartition);
+        }
     }
 
     private List<SegmentInfo> copySnapshot(List<SegmentInfo> segments) throws IOException {

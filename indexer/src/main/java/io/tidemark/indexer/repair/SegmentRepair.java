@@ -91,6 +91,14 @@ final class SegmentRepair {
             return null;
         }
         List<SegmentInfo> added = workspace.mergeSegments(new MergePolicy.Merge(parts, true));
+        if (added.size() != 1
+                || added.getFirst().getRowCount() != target.info().getRowCount()
+                || added.getFirst().getKeyCount() != target.info().getKeyCount()) {
+            LOG.error(
+                    "The source of its reindex has other rows than segment {}",
+                    target.info().getName());
+            return null;
+        }
         return logSource(
                 "the source of its reindex", new Replacement(List.of(target.info()), workspace.uploadSegments(added)));
     }

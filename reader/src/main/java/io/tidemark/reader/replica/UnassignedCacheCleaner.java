@@ -29,6 +29,8 @@ final class UnassignedCacheCleaner {
     private final VerifiedStore store;
     private final ExecutorService executor;
     private @Nullable Future<List<Path>> releasedDirectories;
+    /** Those from before the start may be of another node's disk. After a move, the new replica has verified the objects. */
+    private boolean hasInheritedDirectories = true;
 
     UnassignedCacheCleaner(
             Path segmentDirectory,
@@ -56,8 +58,10 @@ final class UnassignedCacheCleaner {
         }
         try (Stream<Path> directories = Files.list(segmentDirectory)) {
             List<Path> unassigned = directories.filter(this::isUnassigned).toList();
+            hasInheritedDirectories &= !unassigned.isEmpty();
             if (!unassigned.isEmpty()) {
-                releasedDirectories = executor.submit(() -> releaseDirectories(unassigned));
+                boolean readsObjects = hasInheritedDirectories;
+                releasedDirectories = executor.submit(() -> releaseDirectories(unassigned, readsObjects));
             }
             return unassigned.isEmpty();
         }
@@ -69,9 +73,11 @@ final class UnassignedCacheCleaner {
     }
 
     /** Returns those of {@code directories} that can repair nothing more. */
-    private List<Path> releaseDirectories(List<Path> directories) throws IOException, InterruptedException {
+    private List<Path> releaseDirectories(List<Path> directories, boolean readsObjects)
+            throws IOException, InterruptedException {
         List<Path> released = new ArrayList<>(directories);
-        LastCopies.uploadLastCopies(directories, controller, store).forEach(file -> released.remove(file.getParent()));
+        LastCopies.uploadLastCopies(directories, controller, store, readsObjects)
+                .forEach(file -> released.remove(file.getParent()));
         if (released.isEmpty()) {
             Thread.sleep(RETRY_DELAY);
         }

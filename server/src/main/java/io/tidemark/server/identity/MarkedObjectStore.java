@@ -107,6 +107,12 @@ final class MarkedObjectStore implements ObjectStore {
         if (verifiedMarker.state() != Future.State.SUCCESS) {
             throw new IOException("The owner of --object-store " + config.objectStore() + " is not verified yet");
         }
+        Object locationKey = readLocationKey(config.objectStore());
+        if (locationKey != null && !locationKey.toString().equals(delegate.readDirectoryId())) {
+            // The delegate has resolved its symbolic links, and the directory that it uses keeps the marker.
+            throw new IOException("--object-store " + config.objectStore()
+                    + " has led to another directory since this node started; restart the node");
+        }
         ObjectStoreBinding binding = view.getObjectStore();
         StoreMarker marker = new StoreMarker(verifiedMarker.resultNow().clusterId(), binding.getId());
         if (marker.existsIn(delegate)) {

@@ -15,6 +15,7 @@ import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.api.proto.TimestampRange;
 import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.checkpoint.Checkpoints;
@@ -22,7 +23,9 @@ import io.tidemark.integrity.ControllerCalls;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -42,6 +45,8 @@ final class StoreComparison {
 
     private static final Logger LOG = LoggerFactory.getLogger(StoreComparison.class);
     private static final int MAX_SAMPLED_FILE_COUNT = 8;
+    private static final int MAX_READ_ATTEMPT_COUNT = 3;
+    private static final Duration READ_RETRY_DELAY = Duration.ofMillis(200);
 
     private final NodeConfig config;
     private final ControllerClient controller;
@@ -55,10 +60,60 @@ final class StoreComparison {
 
     /** To controllers on old copies of their disks, every later segment is an orphan, and merges have deleted the earlier ones. */
     boolean isAhead(ObjectStore store) throws IOException, ExecutionException, InterruptedException {
-        Checkpoint backup = Checkpoints.readNewest(store, _ -> {});
-        if (backup == null) {
-            return false;
+        for (String key : Checkpoints.listKeys(store).reversed()) {
+            try {
+                Checkpoint checkpoint = Checkpoints.readCheckpoint(store, key);
+                if (checkpoint != null) {
+                    return isAhead(checkpoint);
+                }
+            } catch (IOException failure) {
+                if (!isUnreadable(store, key)) {
+                    throw new IOException("Cannot read object " + key + ": " + failure, failure);
+                }
+                LOG.warn("Object {} is unreadable, so only its timestamp is compared: {}", key, failure.toString());
+                if (isKeyAhead(key)) {
+                    return true;
+                }
+            }
         }
+        return false;
+    }
+
+    /** Returns true if reads of the object keep failing between successful reads of the marker, which an outage does not explain. */
+    private static boolean isUnreadable(ObjectStore store, String key) throws IOException, InterruptedException {
+        List<StoreMarker> markers = StoreMarker.listMarkers(store);
+        for (int attempt = 0; attempt < MAX_READ_ATTEMPT_COUNT; attempt++) {
+            Thread.sleep(READ_RETRY_DELAY);
+            if (markers.isEmpty() || !markers.getFirst().existsIn(store)) {
+                return false;
+            }
+            try {
+                store.readObject(key);
+                return false;
+            } catch (NoSuchFileException _) {
+                return false;
+            } catch (IOException failure) {
+                LOG.debug("Cannot read object {}", key, failure);
+            }
+        }
+        return true;
+    }
+
+    /** A checkpoint's key is the timestamp of a cut. */
+    private boolean isKeyAhead(String key) throws IOException, ExecutionException, InterruptedException {
+        controller.requestFreshCut().get();
+        for (TimestampRange skip : view.getEpochHistory().getSkipsList()) {
+            if (Checkpoints.formatKey(skip.getAfterTs()).compareTo(key) < 0
+                    && key.compareTo(Checkpoints.formatKey(skip.getBeforeTs())) < 0) {
+                throw new IOException(
+                        "Object " + key + " is unreadable, and the controllers have skipped its timestamp."
+                                + " If they run on their current disks, delete it");
+            }
+        }
+        return key.compareTo(Checkpoints.formatKey(view.getLatestCut().getTs())) > 0;
+    }
+
+    private boolean isAhead(Checkpoint backup) throws ExecutionException, InterruptedException {
         // In this order, the view includes everything that an indexer had seen when it wrote the backup.
         controller.requestFreshCut().get();
         return backup.getManifestsCount() > view.getPartitionCount()

@@ -27,6 +27,7 @@ import io.tidemark.controller.RemoteControllerClient;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentWriter;
 import io.tidemark.index.stored.StoredTextComponent;
+import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
@@ -50,10 +51,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each cluster is one real controller in this process. */
@@ -517,6 +520,30 @@ class StoreOwnershipTest {
 
         Files.createFile(store.resolve(marker.getKey()));
         putObject(bucket);
+    }
+
+    @Test
+    @Timeout(20)
+    void anUnreadableCheckpointStopsAnIndexerOnlyIfItsKeyIsAheadOfTheControllers() throws Exception {
+        openForWriting(own, store);
+        long latestTs = own.getView().getLatestCut().getTs();
+        Files.createDirectory(store.resolve(Checkpoints.formatKey(latestTs)));
+        putObject(openForWriting(own, store));
+
+        Files.createDirectory(store.resolve(Checkpoints.formatKey(latestTs + TimeUnit.HOURS.toMicros(1))));
+        assertThatThrownBy(() -> openForWriting(own, store)).hasMessageContaining("old copies of their disks");
+    }
+
+    @Test
+    void aRunningIndexerWritesNothingAfterItsSymbolicLinkHasChanged() throws Exception {
+        Path link = Files.createSymbolicLink(directory.resolve("link"), Files.createDirectory(store));
+        ObjectStore opened = openForWriting(own, link);
+        putObject(opened);
+
+        Files.delete(link);
+        Files.createSymbolicLink(link, copyStore());
+
+        assertThatThrownBy(() -> putObject(opened)).hasMessageContaining("restart the node");
     }
 
     private SegmentObject getFirstObject() {

@@ -38,6 +38,11 @@ public interface ClusterView {
     /** Returns the live collections, hidden ones too, whose names follow {@code afterName}, by name. All are of one cut. */
     Iterable<Collection> listCollections(String afterName);
 
+    /** Returns the {@code created_ts} of the latest bulk load that this view has seen in progress, or 0. */
+    default long getLoadCreatedTs() {
+        return 0;
+    }
+
     /** Returns true only if the collection was created and then dropped. */
     boolean isCollectionDropped(long collectionId);
 

@@ -105,6 +105,7 @@ public final class Catalog {
         if (existing != null) {
             boolean repeatsDefault = command.getPartitionCount() == 0
                     && (existing.getIsReindexed()
+                            || existing.getPublishedTs() != 0
                             || existing.getId()
                                     < endCollectionIdByPartitionCount.getOrDefault(existing.getPartitionCount(), 0L));
             if ((existing.getPartitionCount() != partitionCount && !repeatsDefault)

@@ -58,6 +58,7 @@ final class LocalView implements ClusterView {
     private volatile long gcHorizonTs;
     private volatile long logTruncatedTs;
     private volatile long nextCollectionId;
+    private volatile long loadCreatedTs;
     private volatile boolean isIndexingPaused;
     private volatile boolean isControllerMemoryLow;
     private volatile ErasurePlan erasurePlan = ErasurePlan.getDefaultInstance();
@@ -198,6 +199,9 @@ final class LocalView implements ClusterView {
             Collection previous = collectionsById.put(collection.getId(), collection);
             sortedCollections.put(collection.getName(), collection);
             collectionsByName.put(collection.getName(), collection);
+            if (collection.getIsLoading() && collection.getCreatedTs() > loadCreatedTs) {
+                loadCreatedTs = collection.getCreatedTs();
+            }
             if (previous != null && !previous.getName().equals(collection.getName())) {
                 renamed.add(previous);
             }
@@ -300,6 +304,11 @@ final class LocalView implements ClusterView {
                 catalogSnapshot, () -> ImmutableSortedMap.copyOfSorted(sortedCollections));
         catalogSnapshot = copy;
         return copy;
+    }
+
+    @Override
+    public long getLoadCreatedTs() {
+        return loadCreatedTs;
     }
 
     @Override

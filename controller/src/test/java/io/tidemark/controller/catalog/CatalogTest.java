@@ -56,6 +56,18 @@ class CatalogTest {
         assertThat(catalog.findCollection("a")).isEqualTo(collection);
     }
 
+    @Test
+    void anOmittedPartitionCountMatchesAPublishedCollection() {
+        catalog.raisePartitionCount(4);
+        Collection source = catalog.createCollection(
+                CreateCollection.newBuilder().setName("a").setPartitionCount(2).build(), true, 1, ViewUpdate.newBuilder());
+        assertThatThrownBy(() -> createCollection("a", 2)).hasMessageContaining("partitions=2");
+
+        Collection published = catalog.recordPublication(source.toBuilder(), 3, ViewUpdate.newBuilder());
+
+        assertThat(createCollection("a", 4)).isEqualTo(published);
+    }
+
     private Collection createCollection(String name, long ts) {
         return catalog.createCollection(
                 CreateCollection.newBuilder().setName(name).build(), true, ts, ViewUpdate.newBuilder());

@@ -75,6 +75,8 @@ public final class GarbageCollector {
     /** Confined to the thread of the cut listeners. */
     private long completedFlushTs;
 
+    private long loadCreatedTs;
+
     private volatile boolean hasTakenOver;
     private long nextOrphanScanNanos = System.nanoTime();
     /** Whether damage has kept the latest scan from deleting some orphans. */
@@ -115,7 +117,10 @@ public final class GarbageCollector {
 
     public void start() {
         controller.addReportContributor(steps::fillReport);
-        controller.addCutListener(_ -> requestCheckpointAfterFlush());
+        controller.addCutListener(_ -> {
+            requestCheckpointAfterFlush();
+            requestCheckpointForLoad();
+        });
         checkpointLoop.start();
         loop.start();
     }
@@ -196,6 +201,15 @@ public final class GarbageCollector {
                 && IntStream.range(0, view.getPartitionCount())
                         .allMatch(partition -> view.getManifest(partition).getFlushedTs() >= flushTs)) {
             completedFlushTs = flushTs;
+            checkpointLoop.requestStep();
+        }
+    }
+
+    /** A bulk load recognizes the store by a checkpoint with its collection. */
+    private void requestCheckpointForLoad() {
+        long createdTs = controller.getView().getLoadCreatedTs();
+        if (createdTs > loadCreatedTs) {
+            loadCreatedTs = createdTs;
             checkpointLoop.requestStep();
         }
     }

@@ -26,6 +26,8 @@ public final class RecoverCommand implements Callable<Integer> {
     /** About half a minute of retries, so that a recovery outlasts a node restart. */
     private static final int ATTEMPT_COUNT = 24;
 
+    private static final int PARTIAL_SALVAGE_EXIT_STATUS = 3;
+
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
@@ -61,8 +63,10 @@ public final class RecoverCommand implements Callable<Integer> {
                 TidemarkClient client = brokers.createClient(ClientOptions.DEFAULT.withMaxAttemptCount(ATTEMPT_COUNT));
                 Recovery recovery =
                         new Recovery(store, client, options, command.getOut()::println, command.getErr()::println)) {
-
-            return recovery.recoverCollections(status) ? 0 : 1;
+            if (!recovery.recoverCollections(status)) {
+                return 1;
+            }
+            return recovery.hasOmissions() ? PARTIAL_SALVAGE_EXIT_STATUS : 0;
         }
     }
 }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.reflect.Reflection;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
+import io.tidemark.cli.backup.ParallelTasks;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.recovery.Recovery;
 import io.tidemark.cli.recovery.RecoveryOptions;
@@ -31,6 +33,7 @@ import io.tidemark.testsupport.TcpProxy;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.net.URI;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -42,6 +45,8 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -390,9 +395,78 @@ class BackupTest {
 
         dropCollections();
         assertThat(runRecover("--collection=tickets", "--salvage", "--report-directory=" + directory)
-                        .requireSuccess())
+                        .requirePartialRecovery())
                 .contains("EXCEPT", "Lost: the text of");
         assertThat(runRecover().errors()).contains("'tickets' exists in the target cluster");
+    }
+
+    @Test
+    void aSalvageOfCopiedRowsReportsAllEarlierWrites() throws IOException {
+        client.createCollection("tickets", 1);
+        client.write("tickets", WriteRequest.ofUpserts(List.of(new Document("a", "refund"))));
+        var _ = runBackup();
+        runRecover("--replace").requireSuccess();
+        var _ = runBackup();
+        try (ObjectStore backup = ObjectStore.open(getBackup().toString())) {
+            backup.deleteObjects(backup.listKeys("a").stream()
+                    .filter(key -> key.endsWith(".rows"))
+                    .toList());
+        }
+
+        CommandResult result = runRecover("--replace", "--salvage", "--report-directory=" + directory);
+
+        assertThat(result.requirePartialRecovery()).contains("after commit_ts 0 ", "Possibly lost: all copied rows");
+    }
+
+    @Test
+    void anUnreadableObjectCostsOnlyItsCollectionAndIsNotSalvaged() throws IOException {
+        List<String> names = List.of("first", "second", "third");
+        for (String name : names) {
+            client.createCollection(name, 1);
+            client.write(name, WriteRequest.ofUpserts(List.of(new Document("a", "refund"))));
+        }
+        var _ = runBackup();
+        dropCollections();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(getBackup(), "*-p0-*.text")) {
+            for (Path file : ImmutableList.copyOf(files)) {
+                Files.delete(file);
+                Files.createSymbolicLink(file, directory);
+            }
+        }
+
+        CommandResult result = runRecover("--salvage", "--report-directory=" + directory);
+
+        assertThat(listCollectionNames()).hasSize(2);
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.errors()).contains(".text of partition 0 cannot be read");
+    }
+
+    @Test
+    void aRecoveryOfManyCollectionsUsesABoundedNumberOfThreads() throws Exception {
+        List<String> names =
+                IntStream.range(0, 200).mapToObj(index -> "tenant" + index).toList();
+        ParallelTasks.runForEach(names, 32, name -> {
+            client.createCollection(name);
+            client.write(name, WriteRequest.ofUpserts(List.of(new Document(name, "refund"))));
+        });
+        var _ = runBackup();
+        RecoveryOptions options = CommandLine.populateCommand(new RecoveryOptions(), "--replace");
+        LongAccumulator maxLeaseCount = new LongAccumulator(Math::max, 0);
+        Consumer<String> leaseCounter = _ -> maxLeaseCount.accumulate(Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith("tidemark-lease-tenant"))
+                .count());
+
+        try (ObjectStore backup = ObjectStore.open(getBackup().toString());
+                Recovery recovery = new Recovery(backup, client, options, _ -> {}, leaseCounter)) {
+            var _ = recovery.recoverCollections(client.getStatusJson());
+        }
+
+        assertThat(maxLeaseCount.get()).isBetween(1L, 160L);
+        ParallelTasks.runForEach(names, 32, name -> {
+            assertThat(client.getCollection(name).origin()).startsWith("recover");
+            assertThat(scanContent(client, name)).containsOnlyKeys(name);
+            client.deleteCollection(name);
+        });
     }
 
     @Test

@@ -12,11 +12,13 @@ import io.tidemark.client.Patch;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,6 +101,33 @@ class BulkLoadTest {
         // Afterwards, the readers serve what the indexer has made of those writes.
         runCommand("purge", "--collection=loaded").requireSuccess();
         assertSameContent(client, "loaded", "imported", search);
+    }
+
+    @Test
+    void aLoadWritesNothingToACopyOfTheStore() throws Exception {
+        String arguments = " --text-column=subject --ignore-column=vector " + writeRows("copied", 10, new Random(3));
+        runCommand("bulk-load", "--collection=before" + arguments).requireSuccess();
+        Path copy = directory.resolve("store-copy");
+        try (ObjectStore source = ObjectStore.open(
+                        cluster.getDirectory().resolve("objects").toString());
+                ObjectStore target = ObjectStore.open(copy.toString())) {
+            for (String key : source.listKeys("cluster-")) {
+                target.copyObject(source, key, directory, (_, _) -> {});
+            }
+        }
+        FileTime modifiedTime = Files.getLastModifiedTime(copy);
+
+        Thread load = Thread.ofPlatform()
+                .start(() -> runCommand("bulk-load", "--collection=copied --object-store=" + copy + arguments));
+        try {
+            // A later load into the store finishes meanwhile.
+            runCommand("bulk-load", "--collection=after" + arguments).requireSuccess();
+            assertThat(Files.getLastModifiedTime(copy)).isEqualTo(modifiedTime);
+            assertThat(load.isAlive()).as("the load waits for a checkpoint").isTrue();
+        } finally {
+            load.interrupt();
+            load.join();
+        }
     }
 
     @Test
@@ -192,7 +221,7 @@ class BulkLoadTest {
                                 "recover",
                                 "--salvage --collection=tickets --as=salvaged --report-directory=" + directory
                                         + " --object-store=" + backup)
-                        .requireSuccess())
+                        .requirePartialRecovery())
                 .contains("all bulk-loaded rows of partition 0");
     }
 

@@ -24,6 +24,11 @@ record CommandResult(int exitStatus, String output, String errors) {
         return new CommandResult(exitStatus, output.toString(), errors.toString());
     }
 
+    String requirePartialRecovery() {
+        assertThat(exitStatus).as(errors).isEqualTo(3);
+        return output;
+    }
+
     String requireSuccess() {
         assertThat(exitStatus).as(errors).isZero();
         return output;

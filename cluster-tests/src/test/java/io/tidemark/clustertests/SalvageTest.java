@@ -72,16 +72,25 @@ class SalvageTest {
         COLLECTIONS.forEach(name -> client.createCollection(name, 1));
         writeDocuments("old", 5L, "old", "deletedInLoss", "unversionedLater", "patchedInLoss");
         var _ = flushSegments();
-        writeDocuments("lost", 7L, "lost", "replacedLater", "staleUnflushed", "patchedUnflushed", "patchedLater");
+        writeDocuments(
+                "lost",
+                7L,
+                "lost",
+                "replacedLater",
+                "staleUnflushed",
+                "patchedUnflushed",
+                "patchedLater",
+                "voidDelete");
         writeRequest(WriteRequest.ofPatches(List.of(new Patch("patchedInLoss", Map.of("open", true)))));
         writeRequest(WriteRequest.ofVersionedDeletes(List.of(new VersionedDelete("deletedInLoss", 8))));
         List<SegmentInfo> lostSegments = flushSegments();
         writeDocuments("new", 9L, "replacedLater", "new");
-        writeDocuments("new", null, "unversionedLater", "unversioned", "deletedUnflushed");
+        writeDocuments("new", null, "unversionedLater", "unversioned", "deletedUnflushed", "voidDelete");
         writeRequest(WriteRequest.ofPatches(List.of(new Patch("patchedLater", Map.of("open", true)))));
         var _ = flushSegments();
         waitForLogTruncation();
         writeDocuments("stale", 6L, "staleUnflushed", "replacedLater");
+        writeRequest(WriteRequest.ofVersionedDeletes(List.of(new VersionedDelete("voidDelete", 3))));
         writeDocuments("unflushed", 10L, "new");
         writeDocuments("", null, "unflushed");
         writeRequest(WriteRequest.ofDeletes(List.of("deletedUnflushed"))
@@ -104,9 +113,12 @@ class SalvageTest {
                         "--replace",
                         "--salvage",
                         "--report-directory=" + directory)
-                .requireSuccess();
+                .requirePartialRecovery();
 
         assertThat(runCommand("recover", "--object-store=" + staleCopy, "--replace", "--salvage")
+                        .errors())
+                .contains("an earlier run of this recovery has finished");
+        assertThat(runCommand("recover", "--object-store=" + staleCopy, "--collection=rows", "--as=stale", "--salvage")
                         .errors())
                 .contains("its writes after the checkpoint cannot be read");
         verifyLostText(new TreeMap<>(expected), output);
@@ -123,13 +135,14 @@ class SalvageTest {
         expected.put("old", new Entry(new Document("old", "old"), 5L));
         expected.put("unversionedLater", new Entry(new Document("unversionedLater", "new"), 5L));
         expected.put("deletedInLoss", new Entry(null, 8L));
+        expected.put("voidDelete", new Entry(new Document("voidDelete", "new"), 7L));
         assertThat(scanContent(client, "text")).isEqualTo(expected);
         assertThat(Files.readAllLines(findFile("text-lost-ids", output)))
                 .extracting(line -> Json.MAPPER.readTree(line).get("id").asString())
                 .isEqualTo(lostIds);
     }
 
-    private void verifyLostRows(Map<String, Entry> expected, String output) {
+    private void verifyLostRows(Map<String, Entry> expected, String output) throws IOException {
         // Only the lost rows file had this document's version.
         expected.put("patchedLater", new Entry(new Document("patchedLater", "lost", Map.of("open", true)), null));
         Map<String, Entry> uncertain = Map.of(
@@ -137,10 +150,15 @@ class SalvageTest {
                 "old", new Entry(new Document("old", "old"), 5L),
                 "deletedInLoss", new Entry(new Document("deletedInLoss", "old"), 5L),
                 "unversionedLater", new Entry(new Document("unversionedLater", "new"), 5L),
+                "voidDelete", new Entry(new Document("voidDelete", "new"), 3L),
                 "staleUnflushed", new Entry(new Document("staleUnflushed", "stale"), 6L));
         uncertain.forEach((id, entry) -> expected.put(id, new Entry(null, entry.version() - 1)));
         assertThat(scanContent(client, "rows")).isEqualTo(expected);
-        assertThat(output).contains("Lost: the writes to partition");
+        assertThat(output).contains("Lost: the writes to partition", "an older upsert can apply");
+        assertThat(Files.readAllLines(findFile("rows-lost-ids", output)))
+                .as("the ids whose last write follows the range")
+                .extracting(line -> Json.MAPPER.readTree(line).get("id").asString())
+                .containsExactlyInAnyOrder("patchedUnflushed", "voidDelete");
 
         runCommand(
                         "import",

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Predicate;
 
@@ -45,10 +44,13 @@ public interface ObjectStore extends AutoCloseable {
                 : open(location);
     }
 
-    /** Returns the server at which {@link #open} finds an S3 location, or empty for AWS. Sends no request. */
-    static Optional<URI> resolveS3Endpoint() {
+    /** Returns the server at which {@link #open} finds an S3 location, without scheme and credentials, or {@code AWS}. Sends no request. */
+    static String describeS3Endpoint() {
         try (S3Connection connection = new S3Connection(System.getenv(), S3ObjectStore.IDLE_TIMEOUT)) {
-            return connection.findEndpoint();
+            return connection
+                    .findEndpoint()
+                    .map(url -> url.toString().replaceAll("^[^/]*//([^/]*@)?|/+$", ""))
+                    .orElse("AWS");
         }
     }
 

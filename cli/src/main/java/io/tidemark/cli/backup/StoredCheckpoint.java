@@ -20,13 +20,21 @@ public record StoredCheckpoint(String key, Checkpoint content) {
                     .map(content -> new StoredCheckpoint(key, content));
         } catch (NoSuchFileException _) {
             return Optional.empty();
+        } catch (IOException failure) {
+            throw new IOException("Cannot read the checkpoint " + key + ": " + failure.getMessage(), failure);
         }
     }
 
     /** Returns the newest intact checkpoint that meets {@code condition}. */
     public static Optional<StoredCheckpoint> findNewest(ObjectStore store, Predicate<Checkpoint> condition)
             throws IOException {
-        for (String key : Checkpoints.listKeys(store).reversed()) {
+        return findNewest(store, Checkpoints.listKeys(store), condition);
+    }
+
+    /** Reads only {@code keys}, which are from oldest to newest. */
+    public static Optional<StoredCheckpoint> findNewest(
+            ObjectStore store, List<String> keys, Predicate<Checkpoint> condition) throws IOException {
+        for (String key : keys.reversed()) {
             Optional<StoredCheckpoint> checkpoint = readCheckpoint(store, key);
             if (checkpoint.isPresent() && condition.test(checkpoint.get().content())) {
                 return checkpoint;

@@ -1,5 +1,6 @@
 package io.tidemark.cli.bulk;
 
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidemark.api.cluster.ClusterId;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ public final class BulkLoader implements Closeable {
     /** About a minute of retries, so that a load outlasts a restart of brokers or controllers. */
     public static final ClientOptions CLIENT_OPTIONS = ClientOptions.DEFAULT.withMaxAttemptCount(48);
 
+    private static final Supplier<String> S3_ENDPOINT = Suppliers.memoize(ObjectStore::describeS3Endpoint);
     private static final int MIN_TRANSFER_COUNT = 16;
     private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(30);
 
@@ -36,8 +39,11 @@ public final class BulkLoader implements Closeable {
     final Consumer<String> messages;
 
     private final @Nullable String storeLocation;
+    private final LiveStoreCheck liveStoreCheck = new LiveStoreCheck(LiveStoreCheck.TIMEOUT);
     private final CountDownLatch closed = new CountDownLatch(1);
     private final Thread shutdownHook;
+
+    private volatile boolean requiresClusterEndpoint;
 
     @GuardedBy("this")
     private @Nullable ObjectStore store;
@@ -72,6 +78,24 @@ public final class BulkLoader implements Closeable {
         try (LoadWorker worker = new LoadWorker(this, request, input, client.startLoad(request, input))) {
             return worker.runTasks();
         }
+    }
+
+    /** Returns false until the store has proved to be the one that the indexers write. Nothing may be written before. */
+    boolean confirmStore(LoadStatus status) throws IOException {
+        ObjectStore opened = getStore(status.getObjectStoreLocation());
+        // A mirror that is kept up to date gets the checkpoints too.
+        if (requiresClusterEndpoint
+                && !status.getObjectStoreEndpoint().isEmpty()
+                && !status.getObjectStoreEndpoint().equals(S3_ENDPOINT.get())) {
+            throw new IOException("AWS_* name the S3 endpoint " + S3_ENDPOINT.get() + ", but the cluster's store is at "
+                    + status.getObjectStoreEndpoint());
+        }
+        return liveStoreCheck.confirmStore(opened, status.getCollection());
+    }
+
+    /** For a command whose {@code AWS_*} may name another server on purpose. */
+    public void requireClusterEndpoint() {
+        requiresClusterEndpoint = true;
     }
 
     /** A directory with the store's path on another machine would accept the segments, which no reader could find. */

@@ -108,20 +108,24 @@ final class LoadWorker implements Closeable {
                 maxBuildCount = computeMaxBuildCount();
                 continue;
             }
+            if (!loader.confirmStore(status)) {
+                Thread.sleep(computeHeartbeatMillis(true));
+                continue;
+            }
             startOwnedTasks();
             if (sinceProgress.elapsed().compareTo(PROGRESS_INTERVAL) >= 0) {
                 loader.messages.accept(describeProgress());
                 sinceProgress.reset().start();
             }
-            if (finishedTasks.tryAcquire(computeHeartbeatMillis(), TimeUnit.MILLISECONDS)) {
+            boolean isWaiting = status.getOwnedIndexesCount() == 0 || status.getWaitingReadersCount() > 0;
+            if (finishedTasks.tryAcquire(computeHeartbeatMillis(isWaiting), TimeUnit.MILLISECONDS)) {
                 finishedTasks.drainPermits();
             }
         }
         return status;
     }
 
-    private long computeHeartbeatMillis() {
-        boolean isWaiting = status.getOwnedIndexesCount() == 0 || status.getWaitingReadersCount() > 0;
+    private long computeHeartbeatMillis(boolean isWaiting) {
         return Math.clamp(
                 HEARTBEAT_MILLIS_PER_WORKER * request.workerCount(),
                 isWaiting ? MIN_HEARTBEAT_MILLIS : PROGRESS_INTERVAL.toMillis(),

@@ -115,6 +115,10 @@ final class CollectionRecovery implements Closeable {
             throw new UnrecoverableCollectionException("a running cluster has removed its snapshot " + snapshotTs
                     + " from --object-store meanwhile; run `tidemark backup`, and recover from that");
         }
+        stored.findUnreadableObject(collection, snapshotTs).ifPresent(failure -> {
+            throw new UnrecoverableCollectionException(
+                    failure + ". If that lasts, move the object away; --salvage then restores what remains");
+        });
         if (!options.salvages) {
             stored.findDamage(collection, snapshotTs).ifPresent(damage -> {
                 throw new UnrecoverableCollectionException(damage + ". --salvage restores what remains");
@@ -123,12 +127,8 @@ final class CollectionRecovery implements Closeable {
         CollectionBuilder target = Objects.requireNonNullElseGet(builder, builderFactory);
         builder = target;
         PartitionRows rows = stored.getRows(collection, snapshotTs);
-        rows.getSegmentsWithoutRows().forEach(segment -> report.addLostRange(stored.getPartition(), segment));
-        if (rows.getSegmentsWithoutRows().stream()
-                .anyMatch(segment -> segment.getAfterTs() < collection.getLoadedTs())) {
-            report.addFinding("Possibly lost: all bulk-loaded rows of partition " + stored.getPartition()
-                    + ", which no range of commit_ts covers; send the load's input again");
-        }
+        rows.getSegmentsWithoutRows()
+                .forEach(segment -> report.addLostRange(stored.getPartition(), segment, collection));
         if (unflushedChanges == null) {
             rows.readRows(row -> copyRow(row, target));
         } else {
@@ -176,9 +176,11 @@ final class CollectionRecovery implements Closeable {
         // An omitted document keeps its version less 1: it can be sent again, but a stale upsert stays void.
         if (document != null) {
             report.addUncertainDocument(document);
-            deleteVersion--;
-        } else if (row.state() == RecoveredRow.State.TEXT_LOST) {
+        }
+        if (row.state() == RecoveredRow.State.TEXT_LOST || row.state() == RecoveredRow.State.UNRESOLVED) {
             report.addLostId(row.id());
+        }
+        if (document != null || row.state() == RecoveredRow.State.TEXT_LOST) {
             deleteVersion--;
         }
         if (deleteVersion >= 0) {
@@ -229,6 +231,11 @@ final class CollectionRecovery implements Closeable {
                 }
             }
         }
+    }
+
+    /** Returns true if the result differs from a snapshot of the collection. */
+    boolean hasOmissions() {
+        return report.hasFindings() || !point.isSnapshot();
     }
 
     static String formatTs(long ts) {

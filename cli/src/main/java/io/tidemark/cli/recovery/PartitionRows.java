@@ -61,7 +61,7 @@ final class PartitionRows {
                 id,
                 null,
                 RecoveredRow.NO_COMMIT_TS,
-                State.CURRENT,
+                getAbsentState(),
                 RowSource.NO_VERSION,
                 segmentsWithoutRows.isEmpty());
     }
@@ -105,6 +105,11 @@ final class PartitionRows {
                 return new RecoveredRow(id, document, segment.getClientCommitTs(row), state, version, isVersionCurrent);
             }
         }
-        return new RecoveredRow(id, null, RecoveredRow.NO_COMMIT_TS, State.CURRENT, version, isVersionCurrent);
+        return new RecoveredRow(id, null, RecoveredRow.NO_COMMIT_TS, getAbsentState(), version, isVersionCurrent);
+    }
+
+    /** A lost rows file may have the document. */
+    private State getAbsentState() {
+        return segmentsWithoutRows.isEmpty() ? State.CURRENT : State.UNCERTAIN;
     }
 }

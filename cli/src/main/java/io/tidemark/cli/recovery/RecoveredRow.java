@@ -25,8 +25,10 @@ record RecoveredRow(
         CURRENT,
         /** The id is live, and its row is in a segment whose text file is lost. */
         TEXT_LOST,
-        /** An operation in a lost rows file may have replaced or deleted the document, or made its write void. */
-        UNCERTAIN
+        /** An operation in a lost rows file may have written or deleted the document, or made its write void. */
+        UNCERTAIN,
+        /** Also, the effect of a write after the lost range is unknown, so sending that range again does not restore the id. */
+        UNRESOLVED
     }
 
     /** An id without any known version counts as one that is written without versions. */
@@ -41,31 +43,43 @@ record RecoveredRow(
             return new RecoveredRow(id, written, liveTs, State.CURRENT, version, isVersionCurrent);
         }
         boolean isVoid = written == null ? writtenVersion < version : writtenVersion <= version;
-        return isVoid
-                ? this
-                : new RecoveredRow(
-                        id,
-                        written,
-                        liveTs,
-                        isVersionCurrent ? State.CURRENT : State.UNCERTAIN,
-                        writtenVersion,
-                        isVersionCurrent);
+        if (isVoid) {
+            return this;
+        }
+        if (isVersionCurrent || state == State.UNCERTAIN) {
+            return new RecoveredRow(
+                    id, written, liveTs, isVersionCurrent ? State.CURRENT : state, writtenVersion, isVersionCurrent);
+        }
+        // A lost version may have made this write void, and so have left the result of the previous one.
+        return written == null
+                ? new RecoveredRow(id, document, commitTs, State.UNRESOLVED, writtenVersion, false)
+                : new RecoveredRow(id, written, writeTs, State.UNRESOLVED, writtenVersion, false);
     }
 
-    /** An uncertain row stays so: a lost operation may have replaced the document that the condition names. */
     RecoveredRow applyConditionalDelete(long ifCommitTs) {
+        if (state == State.UNCERTAIN) {
+            return markUnresolved().applyConditionalDelete(ifCommitTs);
+        }
         return ifCommitTs != commitTs
                 ? this
                 : new RecoveredRow(
                         id,
                         null,
                         NO_COMMIT_TS,
-                        state == State.UNCERTAIN ? state : State.CURRENT,
+                        state == State.UNRESOLVED ? state : State.CURRENT,
                         version,
                         isVersionCurrent);
     }
 
+    /** A patch or a condition may have met a document of the lost range. */
+    private RecoveredRow markUnresolved() {
+        return new RecoveredRow(id, document, commitTs, State.UNRESOLVED, version, isVersionCurrent);
+    }
+
     RecoveredRow applyPatch(long writeTs, Patch patch) {
+        if (state == State.UNCERTAIN) {
+            return markUnresolved().applyPatch(writeTs, patch);
+        }
         if (commitTs == NO_COMMIT_TS || (patch.ifCommitTs() != null && patch.ifCommitTs() != commitTs)) {
             return this;
         }

@@ -1,6 +1,9 @@
 package io.tidemark.cli.recovery;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
@@ -19,6 +22,8 @@ import io.tidemark.storage.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +36,15 @@ import org.apache.lucene.util.IOUtils;
 import tools.jackson.databind.JsonNode;
 
 /**
- * One run of {@code recover}. It reads each partition once for all collections, and publishes a collection after its
- * last one.
+ * One run of {@code recover}. It reads each partition once for a group of collections, and publishes a collection after
+ * its last one.
  */
 public final class Recovery implements Closeable {
     /** A small collection's time is a few round trips, so many are copied at once. */
     private static final int COLLECTION_THREAD_COUNT = 64;
+
+    /** An unpublished collection has up to three threads, and a lease to renew. */
+    private static final int MAX_GROUP_SIZE = 128;
 
     /** Smaller collections go through the log, where many share one segment. */
     private static final long MIN_BULK_BYTES = 4 << 20;
@@ -49,6 +57,11 @@ public final class Recovery implements Closeable {
     private final Consumer<String> results;
     private final Consumer<String> messages;
     private final Set<CollectionRecovery> unfinished = ConcurrentHashMap.newKeySet();
+    /** The partitions that later groups read again. */
+    private final Map<Integer, StoredPartition> retainedPartitions = new HashMap<>();
+
+    private boolean retainsPartitions;
+    private volatile boolean hasOmissions;
     private volatile boolean hasPublished;
     private volatile boolean hasFailed;
 
@@ -66,6 +79,7 @@ public final class Recovery implements Closeable {
         source = new RecoverySource(store, options, messages);
         loader = new BulkLoader(
                 client, null, options.temporaryDirectory, Runtime.getRuntime().availableProcessors(), messages);
+        loader.requireClusterEndpoint();
     }
 
     /**
@@ -90,8 +104,19 @@ public final class Recovery implements Closeable {
             }
             recovery.checkPoint();
         });
-        for (int partition = 0; partition < checkpoint.getManifestsCount(); partition++) {
-            copyPartition(partition);
+        // Collections with the same partitions share a group.
+        List<List<CollectionRecovery>> groups = Lists.partition(
+                unfinished.stream()
+                        .sorted(Comparator.comparingInt(
+                                recovery -> recovery.getPoint().collection().getFirstPartition()))
+                        .toList(),
+                MAX_GROUP_SIZE);
+        retainsPartitions =
+                groups.size() > 1 && StoredPartition.canLoadAllPartitions(checkpoint, options.temporaryDirectory);
+        for (List<CollectionRecovery> group : groups) {
+            for (int partition = 0; partition < checkpoint.getManifestsCount(); partition++) {
+                copyPartition(partition, group);
+            }
         }
         if (hasPublished) {
             results.accept("Documents that were deleted or purged after the printed commit_ts are back; send the later"
@@ -104,6 +129,11 @@ public final class Recovery implements Closeable {
             source.findAlternativeKey().ifPresent(key -> messages.accept(advice + key));
         }
         return !hasFailed;
+    }
+
+    /** Returns true if a salvage has published a collection that may lack writes, or has skipped one of an earlier run. */
+    public boolean hasOmissions() {
+        return options.salvages && hasOmissions;
     }
 
     /**
@@ -133,6 +163,7 @@ public final class Recovery implements Closeable {
                     + "' exists in the target cluster: an earlier run of this recovery has finished. To discard its later"
                     + " writes, drop it first, or restore beside it with --collection and --as, and then replace it");
         }
+        hasOmissions = !recoveredNames.isEmpty();
         recoveredNames.forEach(name ->
                 results.accept("Skipped '" + name + "', which an earlier run has recovered from this snapshot"));
         return conditionsByPoint;
@@ -203,26 +234,41 @@ public final class Recovery implements Closeable {
                 .sum();
     }
 
-    private void copyPartition(int partition) throws IOException, InterruptedException {
-        List<CollectionRecovery> recoveries = unfinished.stream()
-                .filter(recovery -> recovery.getPoint().tsByPartition().containsKey(partition))
-                .toList();
+    private void copyPartition(int partition, List<CollectionRecovery> group) throws IOException, InterruptedException {
+        List<CollectionRecovery> recoveries = selectUnfinished(group, partition);
         if (recoveries.isEmpty()) {
             return;
         }
         messages.accept("Copying partition " + partition);
-        List<Collection> collections = recoveries.stream()
-                .map(recovery -> recovery.getPoint().collection())
-                .toList();
-        try (StoredPartition stored = source.loadPartition(partition, collections)) {
-            runStep(recoveries, recovery -> {
-                if (recovery.copyPartition(stored)) {
-                    results.accept(String.join(System.lineSeparator() + "  ", recovery.publishCollection()));
-                    hasPublished = true;
-                    finishRecovery(recovery);
+        StoredPartition stored = retainedPartitions.containsKey(partition)
+                ? retainedPartitions.get(partition)
+                : source.loadPartition(
+                        partition,
+                        Lists.transform(
+                                retainsPartitions ? selectUnfinished(unfinished, partition) : recoveries,
+                                recovery -> recovery.getPoint().collection()));
+        retainedPartitions.put(partition, stored);
+        runStep(recoveries, recovery -> {
+            if (recovery.copyPartition(stored)) {
+                results.accept(String.join(System.lineSeparator() + "  ", recovery.publishCollection()));
+                hasPublished = true;
+                if (recovery.hasOmissions()) {
+                    hasOmissions = true;
                 }
-            });
+                finishRecovery(recovery);
+            }
+        });
+        if (!retainsPartitions) {
+            retainedPartitions.remove(partition);
+            stored.close();
         }
+    }
+
+    private List<CollectionRecovery> selectUnfinished(Iterable<CollectionRecovery> recoveries, int partition) {
+        return Streams.stream(recoveries)
+                .filter(recovery -> unfinished.contains(recovery)
+                        && recovery.getPoint().tsByPartition().containsKey(partition))
+                .toList();
     }
 
     private void runStep(List<CollectionRecovery> recoveries, IOConsumer<CollectionRecovery> step)
@@ -249,7 +295,7 @@ public final class Recovery implements Closeable {
     public void close() throws IOException {
         try (counts;
                 loader) {
-            IOUtils.close(unfinished);
+            IOUtils.close(Iterables.concat(unfinished, retainedPartitions.values()));
         }
     }
 }

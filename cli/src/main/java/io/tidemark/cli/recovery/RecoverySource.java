@@ -159,22 +159,34 @@ final class RecoverySource {
      */
     Optional<String> findAlternativeKey() throws IOException {
         Set<String> storedKeys = Set.copyOf(store.listKeys(""));
-        return StoredCheckpoint.findNewest(store, content -> {
-                    List<RecoveryPoint> points = listPoints(content);
-                    List<String> neededKeys = points.stream()
-                            .flatMap(point -> StoredPartition.streamNeededKeys(content, point))
-                            .toList();
-                    return !content.equals(checkpoint.content())
-                            && listMissingNames(content).isEmpty()
-                            && hasRequestedSnapshot(content)
-                            && points.stream()
-                                    .allMatch(point -> point.getCompleteThroughTs()
-                                            >= point.collection().getPublishedTs())
-                            && !neededKeys.isEmpty()
-                            && storedKeys.containsAll(neededKeys)
-                            && Collections.disjoint(damagedKeys, neededKeys);
-                })
-                .map(StoredCheckpoint::key);
+        for (String key : Checkpoints.listKeys(store).reversed()) {
+            try {
+                if (StoredCheckpoint.readCheckpoint(store, key)
+                        .filter(other -> isAlternative(other.content(), storedKeys))
+                        .isPresent()) {
+                    return Optional.of(key);
+                }
+            } catch (IOException _) {
+                // An unreadable checkpoint is no alternative.
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean isAlternative(Checkpoint content, Set<String> storedKeys) {
+        List<RecoveryPoint> points = listPoints(content);
+        List<String> neededKeys = points.stream()
+                .flatMap(point -> StoredPartition.streamNeededKeys(content, point))
+                .toList();
+        return !content.equals(checkpoint.content())
+                && listMissingNames(content).isEmpty()
+                && hasRequestedSnapshot(content)
+                && points.stream()
+                        .allMatch(point -> point.getCompleteThroughTs()
+                                >= point.collection().getPublishedTs())
+                && !neededKeys.isEmpty()
+                && storedKeys.containsAll(neededKeys)
+                && Collections.disjoint(damagedKeys, neededKeys);
     }
 
     /**
@@ -205,12 +217,14 @@ final class RecoverySource {
         if (damagedSegments.isEmpty()) {
             return false;
         }
-        Optional<StoredCheckpoint> newer = StoredCheckpoint.findNewest(store, _ -> true)
-                .filter(newest -> newest.key().compareTo(initialNewestKey) > 0
-                        && !newest.content()
-                                .getManifests(partition)
-                                .getSegmentsList()
-                                .containsAll(damagedSegments));
+        List<String> newerKeys = Checkpoints.listKeys(store).stream()
+                .filter(key -> key.compareTo(initialNewestKey) > 0)
+                .toList();
+        Optional<StoredCheckpoint> newer = StoredCheckpoint.findNewest(store, newerKeys, _ -> true)
+                .filter(newest -> !newest.content()
+                        .getManifests(partition)
+                        .getSegmentsList()
+                        .containsAll(damagedSegments));
         checkpoint = newer.orElse(checkpoint);
         return newer.isPresent();
     }

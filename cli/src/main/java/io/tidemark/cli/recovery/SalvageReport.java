@@ -1,5 +1,6 @@
 package io.tidemark.cli.recovery;
 
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.cli.exporter.ExportLine;
 import io.tidemark.client.Document;
@@ -36,10 +37,20 @@ final class SalvageReport implements Closeable {
         findings.add(line);
     }
 
-    void addLostRange(int partition, SegmentInfo segment) {
+    /** The rows of a published collection may be copies, whose original writes precede their segment's range. */
+    void addLostRange(int partition, SegmentInfo segment, Collection collection) {
+        boolean mayHaveCopies = segment.getAfterTs() < collection.getPublishedTs();
+        long throughTs =
+                mayHaveCopies ? Math.max(segment.getThroughTs(), collection.getPublishedTs()) : segment.getThroughTs();
         findings.add("Lost: the writes to partition " + partition + " after commit_ts "
-                + CollectionRecovery.formatTs(segment.getAfterTs()) + " through "
-                + CollectionRecovery.formatTs(segment.getThroughTs()) + ", with their ids and versions");
+                + CollectionRecovery.formatTs(mayHaveCopies ? 0 : segment.getAfterTs()) + " through "
+                + CollectionRecovery.formatTs(throughTs) + ", with their ids and versions."
+                + " Until they are sent again, an older upsert can apply to those ids");
+        if (mayHaveCopies) {
+            findings.add("Possibly lost: all " + (collection.getLoadedTs() == 0 ? "copied" : "bulk-loaded")
+                    + " rows of partition " + partition
+                    + " from before the collection got its name; send their source again");
+        }
     }
 
     void addLostId(String id) throws IOException {
@@ -59,11 +70,16 @@ final class SalvageReport implements Closeable {
         uncertainDocumentCount++;
     }
 
+    boolean hasFindings() {
+        return !findings.isEmpty() || lostIds != null || uncertainDocuments != null;
+    }
+
     /** Makes the files durable, and returns one line for each finding. */
     List<String> finishReport() throws IOException {
         List<String> lines = new ArrayList<>(findings);
         if (lostIds != null) {
-            lines.add("Lost: the text of " + lostIdCount + " documents, whose ids are in " + lostIds.finishFile());
+            lines.add("Lost: the text of " + lostIdCount
+                    + " documents, or the effect of their last write. Their ids are in " + lostIds.finishFile());
         }
         if (uncertainDocuments != null) {
             uncertainDocuments.writeLine(

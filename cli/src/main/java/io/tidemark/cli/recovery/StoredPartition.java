@@ -17,14 +17,17 @@ import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -36,9 +39,11 @@ import java.util.stream.Stream;
  * A temporary local copy of one partition's intact rows and text files, which {@link #close} deletes. Any thread may
  * read it.
  */
-final class StoredPartition implements AutoCloseable {
+final class StoredPartition implements Closeable {
     private static final List<IndexComponent<?>> COMPONENTS = List.of(StoredTextComponent.INSTANCE);
     private static final int DOWNLOAD_THREAD_COUNT = 8;
+    /** Well below Linux's default {@code vm.max_map_count} of 65,530. */
+    private static final int MAX_MAPPED_FILE_COUNT = 20_000;
 
     private final Checkpoint checkpoint;
     private final int partition;
@@ -49,6 +54,7 @@ final class StoredPartition implements AutoCloseable {
 
     private final List<Segment> openSegments = new ArrayList<>();
     private final Map<String, String> defectsByKey = new ConcurrentHashMap<>();
+    private final Set<String> unreadableKeys = ConcurrentHashMap.newKeySet();
 
     private StoredPartition(Checkpoint checkpoint, int partition, List<Collection> collections, Path directory) {
         this.checkpoint = checkpoint;
@@ -89,6 +95,17 @@ final class StoredPartition implements AutoCloseable {
         }
     }
 
+    /** Returns true if all partitions can be loaded at once, with most of the free space left for bulk loads. */
+    static boolean canLoadAllPartitions(Checkpoint checkpoint, Path temporaryDirectory) throws IOException {
+        LongSummaryStatistics sizes = checkpoint.getManifestsList().stream()
+                .flatMap(manifest -> manifest.getSegmentsList().stream())
+                .flatMap(StoredPartition::streamObjects)
+                .mapToLong(object -> object.file().getSizeBytes())
+                .summaryStatistics();
+        return sizes.getCount() <= MAX_MAPPED_FILE_COUNT
+                && 4 * sizes.getSum() < Files.getFileStore(temporaryDirectory).getUsableSpace();
+    }
+
     /** Returns the keys of the objects that a recovery of {@code point} reads. */
     static Stream<String> streamNeededKeys(Checkpoint checkpoint, RecoveryPoint point) {
         return point.tsByPartition().entrySet().stream()
@@ -116,22 +133,39 @@ final class StoredPartition implements AutoCloseable {
     private void downloadObject(ObjectStore store, SegmentObject object) throws IOException {
         Path file = directory.resolve(object.getKey());
         file.toFile().deleteOnExit();
-        try (InputStream content = store.openObject(object.getKey())) {
-            Files.copy(content, file);
-            SegmentFiles.verifyFile(file, object.file(), _ -> {});
-        } catch (IOException failure) {
+        try {
+            copyObject(store, object, file);
+        } catch (IOException _) {
             // The local disk or the transfer may be at fault, so only a second read of the store counts as damage.
-            try (InputStream content = store.openObject(object.getKey())) {
-                SegmentFiles.verifyContent(file, content, object.file(), _ -> {});
-            } catch (NoSuchFileException _) {
-                defectsByKey.put(object.getKey(), "it is missing");
-                return;
-            } catch (CorruptSegmentException corruption) {
-                defectsByKey.put(object.getKey(), corruption.getReason());
-                return;
+            if (verifyStoredObject(store, object, file)) {
+                copyObject(store, object, file);
             }
-            throw failure;
         }
+    }
+
+    private static void copyObject(ObjectStore store, SegmentObject object, Path file) throws IOException {
+        try (InputStream content = store.openObject(object.getKey())) {
+            Files.copy(content, file, StandardCopyOption.REPLACE_EXISTING);
+        }
+        SegmentFiles.verifyFile(file, object.file(), _ -> {});
+    }
+
+    /** Records the object's defect, and returns true if it has none. */
+    private boolean verifyStoredObject(ObjectStore store, SegmentObject object, Path file) throws IOException {
+        try (InputStream content = store.openObject(object.getKey())) {
+            SegmentFiles.verifyContent(file, content, object.file(), _ -> {});
+            return true;
+        } catch (NoSuchFileException _) {
+            defectsByKey.put(object.getKey(), "it is missing");
+        } catch (CorruptSegmentException corruption) {
+            defectsByKey.put(object.getKey(), corruption.getReason());
+        } catch (IOException failure) {
+            // The listing throws during an outage of the store, which is no defect of the object.
+            var _ = store.listKeys(object.getKey());
+            defectsByKey.put(object.getKey(), String.valueOf(failure.getMessage()));
+            unreadableKeys.add(object.getKey());
+        }
+        return false;
     }
 
     private void openSegments() throws IOException {
@@ -185,12 +219,22 @@ final class StoredPartition implements AutoCloseable {
 
     /** Describes a damaged object that the snapshot needs. */
     Optional<String> findDamage(Collection collection, long snapshotTs) {
+        return describeDefect(collection, snapshotTs, defectsByKey.keySet(), "is damaged");
+    }
+
+    /** Describes an object that the snapshot needs, and that may be intact although its reads fail. */
+    Optional<String> findUnreadableObject(Collection collection, long snapshotTs) {
+        return describeDefect(collection, snapshotTs, unreadableKeys, "cannot be read");
+    }
+
+    private Optional<String> describeDefect(Collection collection, long snapshotTs, Set<String> keys, String state) {
         return streamNeededSegments(collection, snapshotTs)
                 .flatMap(StoredPartition::streamObjects)
                 .map(SegmentObject::getKey)
-                .filter(defectsByKey::containsKey)
+                .filter(keys::contains)
                 .findFirst()
-                .map(key -> "object " + key + " of partition " + partition + " is damaged: " + defectsByKey.get(key));
+                .map(key ->
+                        "object " + key + " of partition " + partition + " " + state + ": " + defectsByKey.get(key));
     }
 
     /** Returns true if the snapshot needs a damaged history segment. */

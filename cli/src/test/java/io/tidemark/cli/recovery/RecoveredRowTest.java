@@ -42,6 +42,26 @@ class RecoveredRowTest {
                 .isFalse();
     }
 
+    @Test
+    void aDeleteThatMayBeVoidKeepsTheDocumentForTheReport() {
+        RecoveredRow row = new RecoveredRow("a", DOCUMENT, 10, State.CURRENT, RowSource.NO_VERSION, false);
+
+        RecoveredRow deleted = row.applyWrite(20, null, 5L);
+
+        assertThat(deleted.document()).isEqualTo(DOCUMENT);
+        assertThat(deleted.isExact()).isFalse();
+        assertThat(deleted.applyWrite(30, null, null).state()).isEqualTo(State.CURRENT);
+    }
+
+    @Test
+    void aConditionalWriteOfADocumentInTheLostRangeIsUnresolved() {
+        RecoveredRow absent =
+                new RecoveredRow("a", null, RecoveredRow.NO_COMMIT_TS, State.UNCERTAIN, RowSource.NO_VERSION, false);
+
+        assertThat(absent.applyPatch(20, new Patch("a", Map.of())).state()).isEqualTo(State.UNRESOLVED);
+        assertThat(absent.applyConditionalDelete(10).state()).isEqualTo(State.UNRESOLVED);
+    }
+
     private static RecoveredRow createRow(@Nullable Document document, State state) {
         return new RecoveredRow("a", document, 10, state, RowSource.NO_VERSION, true);
     }

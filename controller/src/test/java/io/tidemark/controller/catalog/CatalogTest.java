@@ -60,7 +60,10 @@ class CatalogTest {
     void anOmittedPartitionCountMatchesAPublishedCollection() {
         catalog.raisePartitionCount(4);
         Collection source = catalog.createCollection(
-                CreateCollection.newBuilder().setName("a").setPartitionCount(2).build(), true, 1, ViewUpdate.newBuilder());
+                CreateCollection.newBuilder().setName("a").setPartitionCount(2).build(),
+                true,
+                1,
+                ViewUpdate.newBuilder());
         assertThatThrownBy(() -> createCollection("a", 2)).hasMessageContaining("partitions=2");
 
         Collection published = catalog.recordPublication(source.toBuilder(), 3, ViewUpdate.newBuilder());

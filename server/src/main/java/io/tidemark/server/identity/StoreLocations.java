@@ -10,9 +10,7 @@ import java.util.function.Supplier;
 
 /** Compares {@code --object-store} with the location that the controllers have recorded. */
 final class StoreLocations {
-    private static final Supplier<String> S3_ENDPOINT = Suppliers.memoize(() -> ObjectStore.resolveS3Endpoint()
-            .map(url -> url.toString().replaceAll("^[^/]*//([^/]*@)?|/+$", ""))
-            .orElse("AWS"));
+    private static final Supplier<String> S3_ENDPOINT = Suppliers.memoize(ObjectStore::describeS3Endpoint);
 
     private StoreLocations() {}
 

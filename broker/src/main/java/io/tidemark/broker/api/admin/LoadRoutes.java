@@ -13,6 +13,7 @@ import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.api.proto.LoadPhase;
 import io.tidemark.api.proto.LoadStatus;
+import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.api.proto.UpdateLoad;
 import io.tidemark.broker.admission.RollbackGate;
 import io.tidemark.broker.catalog.CollectionService;
@@ -41,7 +42,9 @@ record LoadRoutes(ControllerClient controller) {
         Function<Deadline, LoadStatus.Builder> action = JsonInput.parseBody(exchange.readBody(), this::readAction);
         RollbackGate.checkView(controller.getView());
         LoadStatus.Builder status = action.apply(exchange.createChangeDeadline());
-        status.setObjectStoreLocation(controller.getView().getObjectStore().getLocation())
+        ObjectStoreBinding store = controller.getView().getObjectStore();
+        status.setObjectStoreLocation(store.getLocation())
+                .setObjectStoreEndpoint(store.getEndpoint())
                 .setClusterPartitionCount(controller.getView().getPartitionCount());
         return json -> json.writeStringProperty(
                 "status", Base64.getEncoder().encodeToString(status.build().toByteArray()));

@@ -1,0 +1,46 @@
+package io.tidemark.cli.bulk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.proto.Checkpoint;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.indexer.checkpoint.Checkpoints;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LiveStoreCheckTest {
+    private static final Collection LOADING =
+            Collection.newBuilder().setId(2).setCreatedTs(20).build();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void acceptsOnlyAStoreThatGetsTheNewCollection() throws IOException {
+        LiveStoreCheck check = new LiveStoreCheck(Duration.ofDays(1));
+        try (ObjectStore store = ObjectStore.open(directory.toString())) {
+            assertThat(check.confirmStore(store, LOADING)).isFalse();
+            writeCheckpoint(store, LOADING.toBuilder().setCreatedTs(10).build());
+            assertThat(check.confirmStore(store, LOADING)).isFalse();
+            assertThatThrownBy(() -> new LiveStoreCheck(Duration.ZERO).confirmStore(store, LOADING))
+                    .hasMessageContaining("not a copy");
+
+            writeCheckpoint(store, LOADING);
+
+            assertThat(check.confirmStore(store, LOADING)).isTrue();
+        }
+    }
+
+    private void writeCheckpoint(ObjectStore store, Collection collection) throws IOException {
+        Checkpoint checkpoint = Checkpoint.newBuilder()
+                .setFormatVersion(Checkpoints.FORMAT_VERSION)
+                .addCollections(collection)
+                .build();
+        Checkpoints.writeCheckpoint(store, collection.getCreatedTs(), checkpoint, directory);
+    }
+}

@@ -63,7 +63,9 @@ record ReplacementPlanner(GroupMonitor monitor) {
         MembershipChanges changes = new MembershipChanges(group);
         if (reports.stream().filter(MemberReport::getIsConfigured).count() >= majority) {
             changes.removeOutgoingMembers();
-        } else if (reports.stream().filter(MemberReport::getIsLive).count() >= majority) {
+        } else if (majority > 1
+                && reports.stream().filter(MemberReport::getIsLive).count() >= majority) {
+            // A sole member is never lost: no majority can do without it until its successor has taken over.
             Memberships.listAddresses(group, Memberships.OUTGOING).stream()
                     .filter(address -> isUnresponsive(group, address))
                     .forEach(changes::markLost);
@@ -104,6 +106,14 @@ record ReplacementPlanner(GroupMonitor monitor) {
                     oldAddress,
                     newestAddress + " is still joining " + group.getGroupName()
                             + "; wait for that replacement, or replace " + newestAddress + " if it is lost");
+        }
+        if (listActive(group).size() == 1
+                && Memberships.listAddresses(group, Memberships.ELECTABLE).stream()
+                        .noneMatch(address -> monitor.getReport(group, address).getIsLeader())) {
+            throw createUnsafe(
+                    oldAddress,
+                    group.getGroupName() + " has no leader, and no other member has its log; start " + oldAddress
+                            + " with its disk, or run `tidemark recover` into a new cluster if that is lost");
         }
         for (String address : listActive(group)) {
             MemberReport report = monitor.getReport(group, address);

@@ -9,6 +9,7 @@ import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.GroupStatus;
+import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.MemberReport;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.NodeReport;
@@ -110,6 +111,28 @@ class GroupCoordinatorTest {
         runPlanners();
         replaceMember("d", "e");
         checkMembers("a:ACTIVE b:ACTIVE c:LEAVING d:LOST e:ACTIVE");
+    }
+
+    @Test
+    void soleMemberIsReplacedOnlyWhileItLeadsAndIsNeverLost() {
+        state = ControllerState.createCluster(
+                Genesis.newBuilder().setPartitionCount(1).build());
+        state.applyEntry(
+                1,
+                Entry.newBuilder()
+                        .addNewLogShards(LogShard.newBuilder().addMembers("d"))
+                        .build());
+        nodes.remove("d");
+        runPlanners();
+        assertThatThrownBy(() -> replaceMember("d", "e")).hasMessageContaining("no other member has its log");
+
+        startNode("d").report().setIsLive(true).setIsLeader(true);
+        runPlanners();
+        replaceMember("d", "e");
+        nodes.remove("d");
+        nodes.get("e").report().setIsLive(true);
+        runPlanners();
+        assertThat(state.listLogShards().getFirst().getMembersList()).containsExactly("d", "e");
     }
 
     @Test

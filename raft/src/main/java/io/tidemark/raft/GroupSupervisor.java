@@ -3,6 +3,7 @@ package io.tidemark.raft;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMembership;
+import io.tidemark.api.proto.MemberReport;
 import io.tidemark.node.NodeContext;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -144,6 +145,21 @@ final class GroupSupervisor implements RaftMember {
     @Nullable
     RatisMember findMember() {
         return member;
+    }
+
+    /** Returns null while the node is a spare. A member that waits for disk space is reported as not live. */
+    @Nullable
+    MemberReport buildReport() {
+        RatisMember running = member;
+        if (running != null) {
+            return running.buildReport();
+        }
+        GroupMembership latest = membership.getLatest();
+        return !isClosed
+                        && Memberships.listAddresses(latest, Memberships.CURRENT)
+                                .contains(address)
+                ? MemberReport.newBuilder().setMembership(latest).build()
+                : null;
     }
 
     private RatisMember getMember() throws IOException {

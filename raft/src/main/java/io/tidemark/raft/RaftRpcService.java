@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMembership;
+import io.tidemark.api.proto.MemberReport;
 import io.tidemark.raft.proto.ExcludeMemberRequest;
 import io.tidemark.raft.proto.ExcludeMemberResponse;
 import io.tidemark.raft.proto.MemberStatus;
@@ -41,6 +42,12 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
 
     void addGroup(GroupSupervisor group) {
         groups.put(group.getMembership().getGroupName(), group);
+    }
+
+    List<MemberReport> listReports() {
+        return groups.values().stream()
+                .flatMap(group -> Stream.ofNullable(group.buildReport()))
+                .toList();
     }
 
     List<RatisMember> listMembers() {

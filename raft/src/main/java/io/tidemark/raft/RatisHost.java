@@ -28,7 +28,7 @@ public final class RatisHost implements RaftHost {
 
     /** Adds the state of this node's members to a heartbeat. */
     public void addReports(NodeReport.Builder heartbeat) {
-        service.listMembers().forEach(member -> heartbeat.addRaftMembers(member.buildReport()));
+        heartbeat.addAllRaftMembers(service.listReports());
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.tidemark.log;
 
 import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.util.LinkedHashMap;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,10 @@ final class EntryCache {
     private final Striped<Lock> loadLocks = Striped.lock(LOAD_LOCK_COUNT);
     // Guarded by this. Least recently used first.
     private final LinkedHashMap<Long, IndexedRecords> recordsByIndex = new LinkedHashMap<>(16, 0.75f, true);
+    /** The last entry that exceeds the capacity. Its subscribers share it, but each shard cannot keep one on the heap. */
+    private SoftReference<@Nullable IndexedRecords> oversizedRecords = new SoftReference<>(null);
+
+    private long oversizedIndex = -1;
     private long retainedBytes;
     private long capacityBytes = MIN_CAPACITY_BYTES;
 
@@ -57,10 +62,18 @@ final class EntryCache {
     }
 
     synchronized @Nullable IndexedRecords findRecords(long index) {
-        return recordsByIndex.get(index);
+        return index == oversizedIndex ? oversizedRecords.get() : recordsByIndex.get(index);
     }
 
     private synchronized void addRecords(long index, IndexedRecords records) {
+        if (records.getRetainedBytes() > capacityBytes) {
+            oversizedIndex = index;
+            oversizedRecords = new SoftReference<>(records);
+            return;
+        }
+        if (index == oversizedIndex) {
+            oversizedIndex = -1;
+        }
         while (!recordsByIndex.isEmpty() && retainedBytes + records.getRetainedBytes() > capacityBytes) {
             retainedBytes -= recordsByIndex.pollFirstEntry().getValue().getRetainedBytes();
         }

@@ -1,7 +1,9 @@
 package io.tidemark.node;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.tidemark.api.cluster.Role;
 import java.lang.management.ManagementFactory;
+import java.util.Set;
 
 /** How many log shards fit into a log node's memory; see {@code journal/member-replacement.md}. */
 public final class LogShardCapacity {
@@ -13,16 +15,21 @@ public final class LogShardCapacity {
 
     /** Ends a refusal. */
     public static final String ADVICE = "A node needs " + (GROUP_BYTES >> 20)
-            + " MiB of -Xmx (and of -XX:MaxDirectMemorySize, if set) for each log shard and for the controller";
+            + " MiB of -Xmx (and of -XX:MaxDirectMemorySize, if set) for each log shard and for the controller, and twice that"
+            + " -Xmx if it has other roles";
+
+    private static final Set<Role> RAFT_ROLES = Set.of(Role.CONTROLLER, Role.LOG);
 
     private LogShardCapacity() {}
 
     /** Returns at least 1. A limit on this JVM's direct memory is assumed to apply to the node too. */
-    public static int computeMaxShardCount(long maxHeapBytes, boolean isController) {
+    public static int computeMaxShardCount(long maxHeapBytes, Set<Role> roles) {
         long maxDirectBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("MaxDirectMemorySize")
                 .getValue());
-        long memoryBytes = maxDirectBytes == 0 ? maxHeapBytes : Math.min(maxHeapBytes, maxDirectBytes);
-        return Math.clamp(memoryBytes / GROUP_BYTES - (isController ? 1 : 0), 1, Integer.MAX_VALUE);
+        // The budgets of the other roles are fractions of the same heap.
+        long heapBytes = RAFT_ROLES.containsAll(roles) ? maxHeapBytes : maxHeapBytes / 2;
+        long memoryBytes = maxDirectBytes == 0 ? heapBytes : Math.min(heapBytes, maxDirectBytes);
+        return Math.clamp(memoryBytes / GROUP_BYTES - (roles.contains(Role.CONTROLLER) ? 1 : 0), 1, Integer.MAX_VALUE);
     }
 }

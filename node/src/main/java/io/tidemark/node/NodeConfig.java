@@ -39,7 +39,7 @@ public record NodeConfig(
                 .setMaxLogShardCount(
                         roles.contains(Role.LOG)
                                 ? LogShardCapacity.computeMaxShardCount(
-                                        Runtime.getRuntime().maxMemory(), roles.contains(Role.CONTROLLER))
+                                        Runtime.getRuntime().maxMemory(), roles)
                                 : 0)
                 .addAllRoles(roles.stream().sorted().map(Role::getWireName).toList())
                 .build();

@@ -3,6 +3,7 @@ package io.tidemark.raft;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.FileInputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.CRC32C;
@@ -23,6 +24,15 @@ final class EntryReader {
 
     /** Returns null if the log has no entry at {@code index}. May block on the disk. */
     static @Nullable LogEntryProto readEntry(RaftLog log, long index) throws IOException {
+        try {
+            return readEntryOnce(log, index);
+        } catch (FileNotFoundException _) {
+            // The segment was closed or deleted meanwhile.
+            return readEntryOnce(log, index);
+        }
+    }
+
+    private static @Nullable LogEntryProto readEntryOnce(RaftLog log, long index) throws IOException {
         RatisInternals.EntryLocation location = RatisInternals.findEntry(log, index);
         if (location == null) {
             return null;
@@ -30,9 +40,20 @@ final class EntryReader {
         return location.cachedEntry() == null ? readFromFile(location) : location.cachedEntry();
     }
 
+    /** Ratis reports a segment as closed before it has renamed the file. */
+    private static InputStream openSegment(RatisInternals.EntryLocation location) throws IOException {
+        try {
+            return new FileInputStream(location.file());
+        } catch (FileNotFoundException _) {
+            return new FileInputStream(StoredSegment.parsePath(location.file().toPath())
+                    .getOpenPath()
+                    .toFile());
+        }
+    }
+
     /** A stored entry is its length as a varint, its bytes, and the CRC-32C of both. */
     private static LogEntryProto readFromFile(RatisInternals.EntryLocation location) throws IOException {
-        try (InputStream file = new FileInputStream(location.file())) {
+        try (InputStream file = openSegment(location)) {
             file.skipNBytes(location.offset());
             CRC32C checksum = new CRC32C();
             var input = new DataInputStream(new CheckedInputStream(new BufferedInputStream(file), checksum));

@@ -21,7 +21,6 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
@@ -182,7 +181,7 @@ final class FollowerAppender extends LogAppenderBase {
         long byteCount = 0;
         try {
             while (byteCount < TARGET_REQUEST_BYTES) {
-                LogEntryProto entry = getRaftLog().get(firstIndex + entries.size());
+                LogEntryProto entry = EntryReader.readEntry(getRaftLog(), firstIndex + entries.size());
                 if (entry == null) {
                     break;
                 }
@@ -190,7 +189,7 @@ final class FollowerAppender extends LogAppenderBase {
                 byteCount += entry.getSerializedSize();
             }
             readFailure = null;
-        } catch (RaftLogIOException failure) {
+        } catch (IOException failure) {
             recordReadFailure(failure, firstIndex < getRaftLog().getStartIndex());
         }
         return entries;

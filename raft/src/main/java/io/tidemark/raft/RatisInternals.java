@@ -11,6 +11,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -70,6 +71,18 @@ final class RatisInternals {
                             (long) GET_OFFSET.invoke(record));
         } catch (ReflectiveOperationException failure) {
             throw new IllegalStateException("Cannot locate entry " + index + " in " + log, failure);
+        }
+    }
+
+    /** Removes a written entry from the cache, which Ratis bounds by its number of segments and not by their size. */
+    static void evictEntry(RaftLog log, TermIndex entry) {
+        try (var _ = ((RaftLogBase) log).readLock()) {
+            Object segment = GET_SEGMENT.invoke(readField(log, "cache"), entry.getIndex());
+            if (segment != null && entry.getIndex() <= log.getFlushIndex()) {
+                ((Map<?, ?>) readField(segment, "entryCache")).remove(entry);
+            }
+        } catch (ReflectiveOperationException failure) {
+            throw new IllegalStateException("Cannot evict entry " + entry + " from " + log, failure);
         }
     }
 

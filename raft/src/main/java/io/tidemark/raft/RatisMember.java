@@ -140,6 +140,7 @@ final class RatisMember implements AutoCloseable {
                         diskRecovery.handleFailure(failure);
                     }
                 },
+                this::evictEntry,
                 this::handleStop,
                 () -> {
                     voteTimeout.resetBackoff();
@@ -249,6 +250,10 @@ final class RatisMember implements AutoCloseable {
         } else {
             hasLeftConfiguration = true;
         }
+    }
+
+    private void evictEntry(TermIndex entry) {
+        RatisInternals.evictEntry(division.getRaftLog(), entry);
     }
 
     /** The log of Ratis fails if two threads append at once, so all inbound messages run on this executor. */

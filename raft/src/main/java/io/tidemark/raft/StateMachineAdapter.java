@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link ReplicatedStateMachine} to Ratis and stores its snapshots. */
 final class StateMachineAdapter extends BaseStateMachine {
+    /** A larger entry leaves the heap once it is applied, so no cached segment is much larger than its nominal size. */
+    private static final int MAX_CACHED_ENTRY_BYTES = RaftMember.LOG_SEGMENT_BYTES / 2;
+
     private static final SnapshotRetentionPolicy KEEP_LATEST = new SnapshotRetentionPolicy() {
         @Override
         public int getNumSnapshotsRetained() {
@@ -39,6 +42,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     private final ReplicatedStateMachine delegate;
     private final Consumer<Throwable> failureHandler;
+    private final Consumer<TermIndex> entryEvictor;
     private final Runnable stopListener;
     private final Runnable leadershipListener;
     private final StorageSync storageSync;
@@ -58,8 +62,10 @@ final class StateMachineAdapter extends BaseStateMachine {
             ConfigurationFile configurationFile,
             LogCompleteness completeness,
             Consumer<Throwable> failureHandler,
+            Consumer<TermIndex> entryEvictor,
             Runnable stopListener,
             Runnable leadershipListener) {
+        this.entryEvictor = entryEvictor;
         this.stopListener = stopListener;
         this.storageSync = storageSync;
         this.configurationFile = configurationFile;
@@ -198,6 +204,9 @@ final class StateMachineAdapter extends BaseStateMachine {
             throw failure;
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        if (entry.getSerializedSize() > MAX_CACHED_ENTRY_BYTES) {
+            entryEvictor.accept(TermIndex.valueOf(entry));
+        }
         return CompletableFuture.completedFuture(toMessage(result));
     }
 

@@ -29,6 +29,11 @@ record StoredSegment(Path path, long startIndex, long endIndex) {
         return endIndex == Long.MAX_VALUE;
     }
 
+    /** Returns the path that the file has until it is closed. */
+    Path getOpenPath() {
+        return path.resolveSibling("log_inprogress_" + startIndex);
+    }
+
     void readEntries(Consumer<LogEntryProto> consumer) throws IOException {
         // matchLogSegment deletes an empty open segment, and returns null.
         if (Files.size(path) > 0) {

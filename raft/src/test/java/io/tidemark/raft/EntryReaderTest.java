@@ -58,4 +58,32 @@ class EntryReaderTest {
                     .hasMessageContaining("checksum");
         }
     }
+
+    @Test
+    void largeEntriesLeaveTheHeapAndStillReachAFollower() throws Exception {
+        int entryBytes = 16 << 20;
+        try (RaftGroupFixture group = new RaftGroupFixture(directory)) {
+            List<String> values = new ArrayList<>();
+            group.checkReplication(values);
+            group.waitForLiveMembers();
+            int follower = (group.waitForLeader() + 1) % 3;
+            group.stopNode(follower);
+            long maxHeapBytes = measureHeapBytes() + 2L * entryBytes;
+            for (int count = 0; count < 3; count++) {
+                values.add("large-" + count);
+                group.appendValue(values.getLast() + " ".repeat(entryBytes));
+            }
+            group.startNode(follower);
+            group.checkReplication(values);
+            RaftGroupFixture.AWAIT
+                    .alias("a heap without the entries")
+                    .until(EntryReaderTest::measureHeapBytes, heapBytes -> heapBytes < maxHeapBytes);
+            assertThat(group.failures).isEmpty();
+        }
+    }
+
+    private static long measureHeapBytes() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
 }

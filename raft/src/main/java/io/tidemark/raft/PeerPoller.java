@@ -2,7 +2,8 @@ package io.tidemark.raft;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Sets;
-import io.grpc.StatusRuntimeException;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMember;
 import io.tidemark.api.proto.GroupMembership;
@@ -11,8 +12,16 @@ import io.tidemark.raft.proto.MemberStatus;
 import io.tidemark.raft.proto.MemberStatusRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Collects the statuses that open a member's {@link RecoveryGuard}. Afterwards it asks for the membership while the
- * member is not live, which is how a replaced member learns of its removal. It applies the operator's exclusion to a
+ * member is not live, which is how a replaced member learns of its removal, and for the tokens of its {@link RestartProof}. It applies the operator's exclusion to a
  * peer that does not reply, and ends the exclusion of one that does. Runs until it is interrupted.
  */
 final class PeerPoller implements Runnable {
@@ -36,6 +45,7 @@ final class PeerPoller implements Runnable {
     private final KnownMembership membership;
     private final RecoveryGuard guard;
     private final LogCompleteness completeness;
+    private final RestartProof restartProof;
     private final BooleanSupplier isLive;
     private final Supplier<MemberStatus> ownStatus;
     private final Set<String> excludedAddresses;
@@ -46,6 +56,7 @@ final class PeerPoller implements Runnable {
             KnownMembership membership,
             RecoveryGuard guard,
             LogCompleteness completeness,
+            RestartProof restartProof,
             BooleanSupplier isLive,
             Supplier<MemberStatus> ownStatus,
             Set<String> excludedAddresses) {
@@ -53,6 +64,7 @@ final class PeerPoller implements Runnable {
         this.membership = membership;
         this.guard = guard;
         this.completeness = completeness;
+        this.restartProof = restartProof;
         this.isLive = isLive;
         this.ownStatus = ownStatus;
         this.excludedAddresses = excludedAddresses;
@@ -81,19 +93,28 @@ final class PeerPoller implements Runnable {
         }
     }
 
-    private void pollPeersAgain(boolean shouldWarn) {
+    private void pollPeersAgain(boolean shouldWarn) throws InterruptedException {
         GroupMembership latest = membership.getLatest();
-        if (isLive.getAsBoolean()) {
-            listPeers(latest, Memberships.ELECTABLE).stream()
-                    .filter(excludedAddresses::contains)
-                    .forEach(address -> pollPeer(address, latest));
-            return;
-        }
         MemberStatus status;
         try {
             status = ownStatus.get();
         } catch (IllegalStateException _) {
             // Ratis has closed the log, so this member is about to be closed.
+            return;
+        }
+        if (guard.isRecovered(status)) {
+            restartProof.recordRecovery(status);
+        }
+        List<String> peers = listPeers(latest, Memberships.ELECTABLE);
+        restartProof.retainTokens(Set.copyOf(peers));
+        if (isLive.getAsBoolean()) {
+            for (String address : peers) {
+                if (excludedAddresses.contains(address)
+                        || guard.listSkippedMembers().contains(address)
+                        || restartProof.needsToken(address)) {
+                    pollPeer(address, latest);
+                }
+            }
             return;
         }
         String gap = completeness.findGap(status.getLastEntryTerm(), status.getLastEntryIndex());
@@ -105,7 +126,7 @@ final class PeerPoller implements Runnable {
                     gap);
         }
         Set<String> peersAhead = guard.listMembersAhead(status);
-        for (String address : Sets.union(peersAhead, Set.copyOf(listPeers(latest, Memberships.ELECTABLE)))) {
+        for (String address : Sets.union(peersAhead, Set.copyOf(peers))) {
             String failure = pollPeer(address, latest);
             if (failure != null && shouldWarn && peersAhead.contains(address)) {
                 LOG.warn(
@@ -125,24 +146,46 @@ final class PeerPoller implements Runnable {
         guard.expectMembers(listPeers(polled, Memberships.CURRENT));
         Set<String> lostPeers = Set.copyOf(listPeers(polled, Set.of(GroupMember.State.LOST)));
         Stopwatch sinceWarning = Stopwatch.createStarted();
+        // A silent peer must not delay the reply that completes the proof.
+        Map<String, ListenableFuture<MemberStatus>> calls = new HashMap<>();
         while (true) {
             boolean shouldWarn = sinceWarning.elapsed().compareTo(WARNING_INTERVAL) >= 0;
-            if (shouldWarn) {
-                sinceWarning.reset().start();
-            }
-            for (String address : Sets.difference(guard.listPendingMembers(), lostPeers)) {
+            Set<String> addresses = Sets.difference(guard.listPendingMembers(), lostPeers);
+            calls.keySet().retainAll(addresses);
+            addresses.forEach(address -> calls.computeIfAbsent(address, _ -> sendRequest(address, polled, true)));
+            waitForCalls(calls.values());
+            boolean hasFailure = false;
+            for (String address : addresses) {
                 if (membership.getLatest().getVersion() != polled.getVersion()) {
                     return false;
                 }
-                String failure = pollPeer(address, polled);
-                if (failure != null && shouldWarn) {
-                    LOG.warn("{} cannot rejoin until {} {}", polled.getGroupName(), address, failure);
+                ListenableFuture<MemberStatus> call = Objects.requireNonNull(calls.get(address));
+                if (call.isDone()) {
+                    calls.remove(address);
+                    String failure = applyExclusion(address, recordReply(address, polled, call));
+                    hasFailure |= failure != null;
+                    if (failure != null
+                            && shouldWarn
+                            && guard.listPendingMembers().contains(address)) {
+                        LOG.warn("{} cannot rejoin until {} {}", polled.getGroupName(), address, failure);
+                        sinceWarning.reset().start();
+                    }
                 }
             }
             if (lostPeers.containsAll(guard.listPendingMembers())) {
-                return pollLostPeers(lostPeers, polled);
+                return pollLostPeers(Sets.intersection(lostPeers, guard.listPendingMembers()), polled);
             }
-            Thread.sleep(RECOVERY_INTERVAL);
+            if (hasFailure) {
+                Thread.sleep(RECOVERY_INTERVAL);
+            }
+        }
+    }
+
+    private static void waitForCalls(Collection<ListenableFuture<MemberStatus>> calls) throws InterruptedException {
+        try {
+            Futures.successfulAsList(calls).get(RECOVERY_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            // The caller examines each call.
         }
     }
 
@@ -150,36 +193,50 @@ final class PeerPoller implements Runnable {
      * A leader may have counted a lost member's copies before it learned of that state. Such a member is asked last, so that
      * a failure is not due to this node's own network. Returns false if the membership changed first.
      */
-    private boolean pollLostPeers(Set<String> lostPeers, GroupMembership polled) {
+    private boolean pollLostPeers(Set<String> lostPeers, GroupMembership polled) throws InterruptedException {
         for (String address : lostPeers) {
-            if (requestStatus(address, polled) != null) {
+            if (recordReply(address, polled, sendRequest(address, polled, true)) != null) {
                 guard.excludeMember(address);
             }
         }
         return guard.listPendingMembers().isEmpty();
     }
 
-    /** Returns what the peer has yet to do, or null if its status was recorded or it has a newer membership. */
-    private @Nullable String pollPeer(String address, GroupMembership polled) {
-        String failure = requestStatus(address, polled);
+    private @Nullable String pollPeer(String address, GroupMembership polled) throws InterruptedException {
+        return applyExclusion(address, recordReply(address, polled, sendRequest(address, polled, false)));
+    }
+
+    /** Returns {@code failure}. */
+    private @Nullable String applyExclusion(String address, @Nullable String failure) {
         if (failure != null && excludedAddresses.contains(address)) {
             guard.excludeMember(address);
         }
         return failure;
     }
 
-    private @Nullable String requestStatus(String address, GroupMembership polled) {
+    private ListenableFuture<MemberStatus> sendRequest(String address, GroupMembership polled, boolean isStarting) {
+        return RaftServiceGrpc.newFutureStub(context.getChannel(address))
+                .withDeadlineAfter(STATUS_TIMEOUT)
+                .getMemberStatus(MemberStatusRequest.newBuilder()
+                        .setGroupName(polled.getGroupName())
+                        .setMembership(polled)
+                        .setSenderAddress(context.getConfig().getAddress())
+                        .setToken(restartProof.getToken(address))
+                        .setIsStarting(isStarting)
+                        .build());
+    }
+
+    /** Blocks. Returns what the peer has yet to do, or null if its status was recorded or it has a newer membership. */
+    private @Nullable String recordReply(String address, GroupMembership polled, Future<MemberStatus> call)
+            throws InterruptedException {
         MemberStatus status;
         try {
-            status = RaftServiceGrpc.newBlockingStub(context.getChannel(address))
-                    .withDeadlineAfter(STATUS_TIMEOUT)
-                    .getMemberStatus(MemberStatusRequest.newBuilder()
-                            .setGroupName(polled.getGroupName())
-                            .setMembership(polled)
-                            .build());
-        } catch (StatusRuntimeException exception) {
+            status = call.get();
+        } catch (ExecutionException exception) {
             guard.recordFailedRequest(address);
-            return "replies (" + exception.getMessage() + "). If that node is gone for good, run"
+            return "replies ("
+                    + Objects.requireNonNullElse(exception.getCause(), exception)
+                            .getMessage() + "). If that node is gone for good, run"
                     + " `tidemark exclude-member` and then `tidemark replace-member`";
         }
         if (status.getMembership().getVersion() > polled.getVersion()) {
@@ -196,6 +253,10 @@ final class PeerPoller implements Runnable {
                 address,
                 isLost ? status.toBuilder().setTerm(status.getLastEntryTerm()).build() : status);
         excludedAddresses.remove(address);
+        // A run elsewhere may not have reached a lost member.
+        if (!isLost && restartProof.recordToken(address, status.getToken(), polled)) {
+            guard.skipPendingMembers(restartProof.getPreviousTerm());
+        }
         return null;
     }
 

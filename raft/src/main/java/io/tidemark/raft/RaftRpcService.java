@@ -147,7 +147,8 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
                                 request.getGroupName(),
                                 membership,
                                 member -> CompletableFuture.completedFuture(
-                                        status.mergeFrom(member.getStatus()).build())),
+                                        status.mergeFrom(member.handleStatusRequest(request))
+                                                .build())),
                 observer);
     }
 

@@ -2,6 +2,8 @@ package io.tidemark.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.proto.MemberReport;
+import io.tidemark.api.proto.NodeReport;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
 import io.tidemark.platform.ReserveFile;
@@ -234,6 +236,19 @@ class FullDiskRecoveryTest {
             assertThat(group.failures).isEmpty();
         } finally {
             Thread.setDefaultUncaughtExceptionHandler(previousHandler);
+        }
+    }
+
+    @Test
+    void memberThatCannotOpenIsReportedAsNotLive(@TempDir Path directory) throws Exception {
+        DiskSpace disk = new DiskSpace(() -> 0, 1L << 30, 64 << 20);
+        DiskLimits.registerDirectory(directory, disk, new ReserveFile(directory.resolve("reserve"), disk));
+        try (RaftGroupFixture group = new RaftGroupFixture(directory, 1)) {
+            NodeReport.Builder heartbeat = NodeReport.newBuilder();
+            group.nodes[0].host().addReports(heartbeat);
+            assertThat(heartbeat.getRaftMembersList())
+                    .map(MemberReport::getIsLive)
+                    .containsExactly(false);
         }
     }
 }

@@ -1,7 +1,9 @@
 package io.tidemark.server;
 
+import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.MemberReport;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.PartitionProgress;
@@ -19,7 +21,12 @@ import java.util.Set;
  * @param isBrokerReady true on a node without that role
  */
 record NodeHealth(
-        NodeReport report, List<Assignment> assignments, long latestTs, long cutAgeNanos, boolean isBrokerReady) {
+        NodeReport report,
+        List<Assignment> assignments,
+        List<LogShard> shards,
+        long latestTs,
+        long cutAgeNanos,
+        boolean isBrokerReady) {
     /** Brokers refuse a snapshot that is older. */
     private static final double MAX_LAG_SECONDS = 2;
 
@@ -35,6 +42,15 @@ record NodeHealth(
             if (!member.getIsLive()) {
                 problems.add(
                         "The member of Raft group " + member.getMembership().getGroupName() + " has not caught up");
+            }
+        }
+        for (LogShard shard : shards) {
+            String groupName = Memberships.getMembership(shard).getGroupName();
+            if (shard.getMembersList().contains(report.getNode().getAddress())
+                    && report.getRaftMembersList().stream()
+                            .noneMatch(member ->
+                                    member.getMembership().getGroupName().equals(groupName))) {
+                problems.add("The member of Raft group " + groupName + " is not open yet");
             }
         }
         if (countLoadingPartitions() > 0) {

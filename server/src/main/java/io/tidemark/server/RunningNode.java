@@ -173,6 +173,7 @@ public final class RunningNode {
                     : new NodeHealth(
                             report,
                             view.getAssignments(),
+                            view.getLogShards(),
                             view.getLatestCut().getTs(),
                             System.nanoTime() - cutNanos.get(),
                             isReady());

@@ -3,8 +3,10 @@ package io.tidemark.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.NodeReport;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -15,6 +17,7 @@ class NodeHealthTest {
             createAssignment("a", "indexer", 2),
             createAssignment("b", "keyword-reader", 3));
 
+    private final List<LogShard> shards = new ArrayList<>();
     private final NodeReport.Builder report =
             NodeReport.newBuilder().setNode(NodeInfo.newBuilder().setName("a"));
 
@@ -39,8 +42,20 @@ class NodeHealthTest {
         assertThat(listProblems(0)).isEmpty();
     }
 
+    @Test
+    void logNodeIsNotReadyBeforeItsShardsAreOpen() {
+        report.getNodeBuilder().setName("log").setAddress("log:1");
+        report.addRaftMembersBuilder().setIsLive(true);
+        shards.add(LogShard.newBuilder().setId(0).addMembers("other:1").build());
+        shards.add(LogShard.newBuilder().setId(1).addMembers("log:1").build());
+        assertThat(listProblems(0)).containsExactly("The member of Raft group log-1 is not open yet");
+
+        report.addRaftMembersBuilder().setIsLive(true).getMembershipBuilder().setGroupName("log-1");
+        assertThat(listProblems(0)).isEmpty();
+    }
+
     private List<String> listProblems(long cutAgeNanos) {
-        return new NodeHealth(report.build(), ASSIGNMENTS, LATEST_TS, cutAgeNanos, true).listProblems();
+        return new NodeHealth(report.build(), ASSIGNMENTS, shards, LATEST_TS, cutAgeNanos, true).listProblems();
     }
 
     private static Assignment createAssignment(String name, String role, Integer... partitions) {

@@ -9,7 +9,6 @@ import io.tidemark.api.proto.GroupMember;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.node.NodeContext;
 import io.tidemark.raft.proto.MemberStatus;
-import io.tidemark.raft.proto.MemberStatusRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
 import java.time.Duration;
 import java.util.Collection;
@@ -167,7 +166,12 @@ final class PeerPoller implements Runnable {
                     if (failure != null
                             && shouldWarn
                             && guard.listPendingMembers().contains(address)) {
-                        LOG.warn("{} cannot rejoin until {} {}", polled.getGroupName(), address, failure);
+                        LOG.warn(
+                                "{} cannot rejoin until {} {}. It needs that reply because {}",
+                                polled.getGroupName(),
+                                address,
+                                failure,
+                                restartProof.describeObstacle());
                         sinceWarning.reset().start();
                     }
                 }
@@ -217,11 +221,11 @@ final class PeerPoller implements Runnable {
     private ListenableFuture<MemberStatus> sendRequest(String address, GroupMembership polled, boolean isStarting) {
         return RaftServiceGrpc.newFutureStub(context.getChannel(address))
                 .withDeadlineAfter(STATUS_TIMEOUT)
-                .getMemberStatus(MemberStatusRequest.newBuilder()
+                .getMemberStatus(restartProof
+                        .createRequest(address)
                         .setGroupName(polled.getGroupName())
                         .setMembership(polled)
                         .setSenderAddress(context.getConfig().getAddress())
-                        .setToken(restartProof.getToken(address))
                         .setIsStarting(isStarting)
                         .build());
     }

@@ -25,10 +25,13 @@ import org.apache.ratis.server.protocol.TermIndex;
 final class RestartProof {
     private static final SecureRandom RANDOM = new SecureRandom();
 
+    private record IssuedToken(long token, long runId) {}
+
+    private final long runId = RANDOM.nextLong();
     private final RunRecordFile file;
     private final RunRecord previous;
     private final RunRecord.Builder current;
-    private final Map<String, Long> issuedTokensByAddress = new HashMap<>();
+    private final Map<String, IssuedToken> issuedTokensByAddress = new HashMap<>();
     /** The peers that may have restarted since they issued a token. */
     private final Set<String> restartedAddresses = new HashSet<>();
 
@@ -42,7 +45,6 @@ final class RestartProof {
         current = RunRecord.newBuilder()
                 .setLastEntryTerm(-1)
                 .setLastEntryIndex(-1)
-                .setMembershipVersion(previous.getMembershipVersion())
                 .putAllTokens(previous.getTokensMap());
     }
 
@@ -67,6 +69,7 @@ final class RestartProof {
                 && membership.getVersion() >= previous.getMembershipVersion()
                 && token == previous.getTokensOrDefault(address, 0);
         restartedAddresses.remove(address);
+        recordMembership(membership.getVersion());
         current.putTokens(address, token).setIsComplete(current.getIsComplete() || isProven);
         file.writeRecord(current.build());
         return isProven;
@@ -76,8 +79,18 @@ final class RestartProof {
         return !current.containsTokens(address) || restartedAddresses.contains(address);
     }
 
-    synchronized long getToken(String address) {
-        return current.getTokensOrDefault(address, 0);
+    synchronized MemberStatusRequest.Builder createRequest(String address) {
+        return MemberStatusRequest.newBuilder().setRunId(runId).setToken(current.getTokensOrDefault(address, 0));
+    }
+
+    /** Returns why the member has no proof yet. */
+    synchronized String describeObstacle() {
+        if (!previous.getIsComplete()) {
+            return "this machine has no record of its previous run";
+        }
+        return isDiskCurrent
+                ? "no running member has confirmed its previous run"
+                : "its disk is behind its previous run";
     }
 
     synchronized void retainTokens(Set<String> addresses) {
@@ -92,8 +105,13 @@ final class RestartProof {
         if (request.getIsStarting()) {
             restartedAddresses.add(address);
         }
-        return issuedTokensByAddress.compute(
-                address, (_, token) -> token != null && token == request.getToken() ? token : RANDOM.nextLong() | 1);
+        IssuedToken last = issuedTokensByAddress.get(address);
+        // The requests of one run can arrive in any order, and their replies can be lost.
+        long token = last != null && (last.token() == request.getToken() || last.runId() == request.getRunId())
+                ? last.token()
+                : RANDOM.nextLong() | 1;
+        issuedTokensByAddress.put(address, new IssuedToken(token, request.getRunId()));
+        return token;
     }
 
     /** Call this once {@code status} reaches the bounds of the guard, which cover the promises of all earlier runs. */

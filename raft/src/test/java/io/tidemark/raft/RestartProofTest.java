@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.MembershipChanges;
 import io.tidemark.api.cluster.Memberships;
+import io.tidemark.raft.proto.MemberStatusRequest;
 import io.tidemark.raft.proto.RunRecord;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -132,6 +133,33 @@ class RestartProofTest {
         group.startNode(0);
         group.checkReplication(values);
         AWAIT.alias("a new token").until(() -> readRecord().getTokensOrThrow(group.addresses.get(0)) != token);
+        group.stopNode(2);
+        group.checkReplication(values);
+        group.stopProcess(1);
+        group.startNode(1);
+        group.checkReplication(values);
+    }
+
+    @Test
+    void delayedRequestOfTheSameRunKeepsItsToken() {
+        RatisMember member = group.getRatisMember(0);
+        MemberStatusRequest.Builder request =
+                MemberStatusRequest.newBuilder().setSenderAddress("other:1").setRunId(1);
+        long token = member.handleStatusRequest(request.build()).getToken();
+        assertThat(member.handleStatusRequest(request.build()).getToken()).isEqualTo(token);
+        assertThat(member.handleStatusRequest(request.setRunId(2).build()).getToken())
+                .isNotEqualTo(token);
+    }
+
+    @Test
+    void recordOfAnEarlierClusterAtThisAddressBoundsNoLaterRun() throws IOException {
+        RunRecord earlier =
+                readRecord().toBuilder().setTerm(100).setMembershipVersion(100).build();
+        group.stopNode(1);
+        RunRecordFile.replaceFile(group.addresses.get(1), "test").writeRecord(earlier);
+        group.startNode(1);
+        group.checkReplication(values);
+        waitForRecord();
         group.stopNode(2);
         group.checkReplication(values);
         group.stopProcess(1);

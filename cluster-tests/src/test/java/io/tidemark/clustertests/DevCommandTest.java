@@ -121,6 +121,37 @@ class DevCommandTest {
         assertThat(segment).hasBinaryContent(content);
     }
 
+    @Test
+    void oldControllerLogIsRefusedWithoutAdviceToDiscardTheDirectory() throws Exception {
+        Path controller = directory.resolve("data/nodes/dev/raft/controller");
+        Path copy = directory.resolve("copy");
+        Process process = startCommand("dev");
+        waitForUrl(process);
+        process.destroyForcibly().waitFor();
+        try (Stream<Path> paths = Files.walk(controller)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, copy.resolve(controller.relativize(path)));
+            }
+        }
+        process = startCommand("dev");
+        try (JsonApi api = new JsonApi(waitForUrl(process))) {
+            api.sendRequest("PUT", PATH, Map.of());
+            writeDocument(api, "a");
+            assertThat(searchIds(api, "keyword")).isSubsetOf("a");
+        }
+        Path lastWrite = directory.resolve("data/nodes/dev/last-write");
+        while (Files.notExists(lastWrite)) {
+            Thread.sleep(20);
+        }
+        process.destroyForcibly().waitFor();
+        Files.move(controller, directory.resolve("current"));
+        Files.move(copy, controller);
+
+        process = startCommand("dev");
+        checkRefusal(process, "All controllers are lost");
+        assertThat(readOutput(process)).doesNotContain("empty --data-directory");
+    }
+
     private Path findLogSegment(String prefix) throws IOException {
         try (Stream<Path> paths = Files.walk(directory.resolve("data/nodes/dev/raft/log-0"))) {
             return paths.filter(path -> path.getFileName().toString().startsWith(prefix))

@@ -106,7 +106,10 @@ public final class RollbackGuard implements AutoCloseable {
                 ? comparison.describeRollback()
                 : diskEvidence + " that the controllers lack, so they run on old copies of their disks. "
                         + StoreComparison.ROLLBACK_ADVICE
-                        + ". If the controllers' disks are the intended ones, start this node with an empty --data-directory";
+                        // The only controller would discard the state that this advice is meant to keep.
+                        + (config.controllers().equals(List.of(config.getAddress()))
+                                ? ""
+                                : ". If the controllers' disks are the intended ones, start this node with an empty --data-directory");
         if (isStoreChecked && config.roles().contains(Role.INDEXER)) {
             throw new IdentityException(message);
         }

@@ -9,6 +9,7 @@ import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
 import io.tidemark.platform.DurableFiles;
 import io.tidemark.platform.ReserveFile;
+import io.tidemark.testsupport.ThinFileSystem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

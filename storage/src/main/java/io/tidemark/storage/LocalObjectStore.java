@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
+import io.tidemark.platform.DurableFiles;
 import io.tidemark.platform.HugePageOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -68,6 +69,12 @@ final class LocalObjectStore implements ObjectStore {
             } else {
                 // Not a segment file but small metadata, which garbage collection needs even on a full disk.
                 Files.copy(source, upload);
+            }
+            // An earlier fsync of the source may have failed, after which another one writes nothing.
+            if (Files.isSameFile(source, upload) && !DurableFiles.isStoredOnDisk(upload)) {
+                Files.delete(upload);
+                DiskLimits.getDisk(upload).checkUnreservedSpace(Files.size(source));
+                copyFile(source, upload);
             }
             syncPath(upload);
             Files.move(upload, object, ATOMIC_MOVE);

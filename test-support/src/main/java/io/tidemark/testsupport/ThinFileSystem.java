@@ -1,17 +1,16 @@
-package io.tidemark.raft;
+package io.tidemark.testsupport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
 
 /** An ext4 file system on a sparse image, whose host can run out of space, so that an fsync of new blocks fails. */
-final class ThinFileSystem implements AutoCloseable {
+public final class ThinFileSystem implements AutoCloseable {
     private final Path root;
 
-    ThinFileSystem(Path root) throws IOException {
+    public ThinFileSystem(Path root) throws IOException {
         this.root = root;
         // The metadata and the journal keep their blocks on the host.
         String failure = runScript("""
@@ -27,25 +26,29 @@ final class ThinFileSystem implements AutoCloseable {
         assumeTrue(failure.isEmpty(), "A loop device needs root: " + failure);
     }
 
-    Path getMountPoint() {
+    public Path getMountPoint() {
         return root.resolve("mount");
     }
 
-    void fillHost() throws IOException {
-        assertThat(runScript("sync -f mount; mount -o remount,size=$(($(df -B1 --output=used host | tail -1))) host"))
-                .isEmpty();
+    public void fillHost() throws IOException {
+        runCheckedScript("sync -f mount; mount -o remount,size=$(($(df -B1 --output=used host | tail -1))) host");
     }
 
-    void freeHost() throws IOException {
-        assertThat(runScript("mount -o remount,size=65m host")).isEmpty();
+    public void freeHost() throws IOException {
+        runCheckedScript("mount -o remount,size=65m host");
     }
 
     /** Writes the dirty pages and drops the clean ones, as an orderly reboot does. */
-    void evictPageCache() throws IOException {
-        assertThat(
-                        runScript(
-                                "sync -f mount || true; find mount -type f -exec dd if={} iflag=nocache count=0 status=none ';'"))
-                .isEmpty();
+    public void evictPageCache() throws IOException {
+        runCheckedScript(
+                "sync -f mount || true; find mount -type f -exec dd if={} iflag=nocache count=0 status=none ';'");
+    }
+
+    private void runCheckedScript(String script) throws IOException {
+        String failure = runScript(script);
+        if (!failure.isEmpty()) {
+            throw new IOException("`" + script + "` ended with " + failure);
+        }
     }
 
     /** Returns the output of a failed script, or an empty string. */
@@ -61,6 +64,6 @@ final class ThinFileSystem implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        assertThat(runScript("umount -l mount; umount -l host")).isEmpty();
+        runCheckedScript("umount -l mount; umount -l host");
     }
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which space this process may use for the files below a directory; the innermost registered directory decides. Other
  * paths are unlimited. It is process-wide, like the file system that it describes, so that no writer can omit it.
+ * For the same reason, each claim also checks the directory's lock.
  */
 public final class DiskLimits {
     private record Limit(DiskSpace disk, @Nullable ReserveFile reserve) {}
@@ -30,6 +31,7 @@ public final class DiskLimits {
 
     /** Call this before writing {@code sizeBytes} at or below {@code path}. Throws {@link DiskFullException}. */
     public static void claimSpace(Path path, long sizeBytes) throws IOException {
+        LockedDirectories.checkLock(path);
         Limit limit = getLimit(path);
         if (limit.reserve() == null) {
             limit.disk().checkUnreservedSpace(sizeBytes);
@@ -44,6 +46,7 @@ public final class DiskLimits {
         if (reserve == null) {
             claimSpace(path, sizeBytes);
         } else {
+            LockedDirectories.checkLock(path);
             reserve.claimRecoverySpace(sizeBytes);
         }
     }

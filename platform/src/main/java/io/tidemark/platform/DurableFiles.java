@@ -6,7 +6,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -29,6 +28,7 @@ public final class DurableFiles {
     /** Renames {@code temporaryPath}, a complete file in the same directory, to {@code path}. */
     public static void replaceFile(Path path, Path temporaryPath) throws IOException {
         syncPath(temporaryPath);
+        LockedDirectories.checkLock(path);
         Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
         syncPath(path.toAbsolutePath().resolveSibling(""));
     }
@@ -52,7 +52,7 @@ public final class DurableFiles {
 
     /**
      * Calls fsync, and returns true if the disk then has the content of the page cache. Unlike {@link #rewriteFile}, this needs
-     * no space. Returns false if the file system does not allow direct reads.
+     * no space. Returns false if a direct read fails or is not supported.
      */
     public static boolean isStoredOnDisk(Path path) throws IOException {
         syncPath(path);
@@ -67,7 +67,7 @@ public final class DurableFiles {
                     return isEqual;
                 }
             }
-        } catch (FileSystemException | UnsupportedOperationException _) {
+        } catch (IOException | UnsupportedOperationException _) {
             return false;
         }
     }

@@ -5,6 +5,7 @@ import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.MemberReport;
 import io.tidemark.node.NodeContext;
+import io.tidemark.platform.LockedDirectories;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +72,7 @@ final class GroupSupervisor implements RaftMember {
     private void superviseMember() {
         try {
             while (!isClosed) {
+                LockedDirectories.checkLock(directory);
                 diskRecovery.runStep(this::reconcileMember);
                 LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
             }

@@ -12,6 +12,7 @@ import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.MemberReport;
 import io.tidemark.node.NodeContext;
 import io.tidemark.platform.DiskLimits;
+import io.tidemark.platform.LockedDirectories;
 import io.tidemark.raft.proto.MemberStatus;
 import io.tidemark.raft.proto.MemberStatusRequest;
 import java.io.IOException;
@@ -221,12 +222,18 @@ final class RatisMember implements AutoCloseable {
     }
 
     /**
-     * A member that is alone in its configuration sends no vote request, so nothing else would check its log, or keep it from
+     * A member that is alone in its configuration sends no vote request, so nothing else would check its log and directory, or keep it from
      * applying an entry before its snapshot is restored.
      */
     private void checkElection() {
         Uninterruptibles.awaitUninterruptibly(construction);
         Preconditions.checkState(isRunning, "The member of %s is closed", groupName);
+        try {
+            LockedDirectories.checkLock(directory);
+        } catch (IOException failure) {
+            // The supervisor reports it.
+            throw new UncheckedIOException(failure);
+        }
         if (division.getRaftConf().getAllPeers().stream()
                 .allMatch(peer -> peer.getId().equals(division.getId()))) {
             MemberStatus status = getStatus();
@@ -559,6 +566,7 @@ final class RatisMember implements AutoCloseable {
         if (snapshot == null) {
             return 0;
         }
+        LockedDirectories.checkLock(directory);
         try {
             synchronized (snapshotLock) {
                 // A log that Ratis closes meanwhile never completes the purge.

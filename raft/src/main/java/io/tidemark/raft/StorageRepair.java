@@ -3,6 +3,7 @@ package io.tidemark.raft;
 import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.tidemark.platform.LockedDirectories;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,6 +100,7 @@ final class StorageRepair {
 
     /** The quarantine of a symbolic link is that link, and the records are in its target. */
     static void deleteQuarantine(Path directory) throws IOException {
+        LockedDirectories.checkLock(directory);
         Path quarantine = getQuarantine(directory);
         // An operator may have linked the directory to the same target again.
         if (Files.isDirectory(quarantine) && !(Files.exists(directory) && Files.isSameFile(directory, quarantine))) {

@@ -2,6 +2,7 @@ package io.tidemark.server;
 
 import com.google.common.io.Closer;
 import io.tidemark.platform.DurableFiles;
+import io.tidemark.platform.LockedDirectories;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -48,6 +49,7 @@ public final class DataDirectory implements AutoCloseable {
                     throw new IOException(directory + " is in use by another Tidemark process");
                 }
             }
+            lock.lockChannels.register(LockedDirectories.registerLock(directory.resolve(LOCK_NAMES.getLast())));
             DurableFiles.syncPath(directory);
         } catch (IOException | RuntimeException failure) {
             lock.close();

@@ -20,5 +20,5 @@ running time. `set-replicas` and `replace-member` answered 503 if the status tha
 **Cost.** A creation, a pin or an operator's change takes two cuts instead of one. It can get 504 `commit_unknown` where it got 503. `Command` has a new
 field; entries without it replay as before.
 
-**Tests.** `TimingSimulationTest` (invariants `FailedCommandsCommitOnlyAsReported` and `AbandonedCommandsPrecedeLaterOnes`),
+**Tests.** `TimingSimulationTest` (`FailedCommandsCommitOnlyAsReported`; its seeds did not catch a missing hold of later commands), `AbandonedCommandTest`,
 `LateRequestTest.aCommandIsRefusedOnlyIfItCannotCommit`, `TimestampSkipTest.aCommandKeepsItsOutcomeAcrossASkip`.

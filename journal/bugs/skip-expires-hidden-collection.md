@@ -17,4 +17,4 @@ I went through all subtractions of timestamps:
 
 **Cost.** A builder that died with the cluster leaves its collection for the rest of its lease after the restart. Entries carry `records_skips`; those without it replay as before.
 
-**Tests.** `TimestampSkipTest.leasesLastTheirRunningTime`, `TimingSimulationTest` (`LeasesLastTheirTtl`).
+**Tests.** `TimestampSkipTest.leasesLastTheirRunningTime`, `TimingSimulationTest` (`LeasesLastTheirTtl`), `CheckpointHoldTest.aSkipOfTheTimestampsDoesNotEndTheHold`.

@@ -5,6 +5,7 @@ import com.google.common.collect.Interners;
 import com.google.common.collect.Sets;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.RunningTime;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.node.Settings;
 import io.tidemark.storage.ObjectStore;
@@ -56,12 +57,24 @@ final class CheckpointHold {
     /** Returns those of {@code checkpointKeys} that are held, for copies or because of damage. */
     Set<String> selectHeldKeys(List<String> checkpointKeys, ClusterView view) {
         Set<String> heldKeys =
-                selectCheckpointKeys(checkpointKeys, view.getLatestCut().getTs());
+                selectCheckpointKeys(checkpointKeys, view.getLatestCut().getTs(), RunningTime.fromView(view));
         String damageKey = Checkpoints.formatKey(DamagedSegment.listSegments(view).stream()
                 .mapToLong(segment -> segment.damage().getDetectedTs())
                 .max()
                 .orElse(0));
         checkpointKeys.stream().filter(key -> key.compareTo(damageKey) < 0).forEach(heldKeys::add);
+        return heldKeys;
+    }
+
+    /** A copy can outlast a skip of the timestamps, so the checkpoints before one are also held as if it had not happened. */
+    Set<String> selectCheckpointKeys(List<String> checkpointKeys, long ts, RunningTime time) {
+        Set<String> heldKeys = selectCheckpointKeys(checkpointKeys, ts);
+        Map<String, String> keysByShiftedKey = new HashMap<>();
+        for (String key : checkpointKeys) {
+            keysByShiftedKey.put(Checkpoints.formatKey(ts - time.computeAgeMicros(Checkpoints.parseTs(key), ts)), key);
+        }
+        selectCheckpointKeys(List.copyOf(keysByShiftedKey.keySet()), ts)
+                .forEach(key -> heldKeys.add(keysByShiftedKey.get(key)));
         return heldKeys;
     }
 
@@ -98,7 +111,7 @@ final class CheckpointHold {
     /** Returns the object keys of the held segments. */
     List<String> listSegmentKeys(ClusterView view) throws IOException {
         List<String> keys = Checkpoints.listKeys(store);
-        Set<String> copyKeys = selectCheckpointKeys(keys, view.getLatestCut().getTs());
+        Set<String> copyKeys = selectCheckpointKeys(keys, view.getLatestCut().getTs(), RunningTime.fromView(view));
         Set<String> heldKeys = selectHeldKeys(keys, view);
         DamageHold damageHold = DamageHold.fromView(view);
         Set<HeldCheckpoint> heldCheckpoints = Sets.union(copyKeys, heldKeys).stream()

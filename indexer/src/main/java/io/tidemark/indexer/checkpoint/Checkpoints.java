@@ -119,6 +119,11 @@ public final class Checkpoints {
         return String.format(Locale.ROOT, "%s%016d", KEY_PREFIX, ts);
     }
 
+    /** The inverse of {@link #formatKey}. */
+    public static long parseTs(String key) {
+        return Long.parseLong(key.substring(KEY_PREFIX.length()));
+    }
+
     private static byte[] addChecksum(byte[] content) {
         return Bytes.concat(Hashing.crc32c().hashBytes(content).asBytes(), content);
     }

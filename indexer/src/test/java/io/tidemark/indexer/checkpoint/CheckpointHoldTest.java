@@ -2,6 +2,8 @@ package io.tidemark.indexer.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.cluster.RunningTime;
+import io.tidemark.api.proto.TimestampRange;
 import io.tidemark.indexer.StateMachineController;
 import io.tidemark.indexer.fake.FakeCluster;
 import java.io.IOException;
@@ -33,5 +35,21 @@ class CheckpointHoldTest {
                 .doesNotContain(formatKey(316));
         assertThat(hold.selectCheckpointKeys(keys, TimeUnit.MINUTES.toMicros(420)))
                 .doesNotContain(formatKey(314));
+    }
+
+    @Test
+    void aSkipOfTheTimestampsDoesNotEndTheHold(@TempDir Path directory) throws IOException {
+        var hold = new CheckpointHold(
+                new FakeCluster(directory, new StateMachineController(1)).store, Duration.ofMinutes(5));
+        RunningTime time = new RunningTime(List.of(TimestampRange.newBuilder()
+                .setAfterTs(TimeUnit.MINUTES.toMicros(20))
+                .setBeforeTs(TimeUnit.MINUTES.toMicros(500))
+                .build()));
+        List<String> keys = List.of(formatKey(10), formatKey(18), formatKey(19), formatKey(20), formatKey(501));
+
+        assertThat(hold.selectCheckpointKeys(keys, TimeUnit.MINUTES.toMicros(502), time))
+                .containsExactlyInAnyOrderElementsOf(keys.subList(1, 5));
+        assertThat(hold.selectCheckpointKeys(keys, TimeUnit.MINUTES.toMicros(506), time))
+                .containsExactly(formatKey(501));
     }
 }

@@ -1,6 +1,6 @@
 # On a low disk, a cached copy cannot repair its object
 
-**Status: fixed down to half of `min_free_disk_mib`; open below it.**
+**Status: fixed.** [A later change](n5-hard-link-shares-damage.md) ended the links of `rows` and `text` files below half of the minimum.
 
 **Found by** the developers, as a stated limit of [their work on full disks](../disk-space.md).
 

@@ -259,12 +259,21 @@ public final class GarbageCollector {
         storedKeys.removeAll(listManifestKeys());
         isScanPostponed = storedKeys.removeIf(key -> ObjectKeys.isInPartitions(key, heldPartitions));
         nextPostponedScanNanos = System.nanoTime() + POSTPONED_SCAN_INTERVAL_NANOS;
+        Garbage garbage = awaitResult(controller.getGarbage(true));
         deleteObjects(
-                selectOrphans(
-                        storedKeys,
-                        awaitResult(controller.getGarbage(true)),
-                        key -> isTaskFinished(requestedScans, key)),
+                selectOrphans(storedKeys, garbage, key -> isTaskFinished(requestedScans, key)),
                 keys -> LOG.info("Deleted {} orphan objects", keys.size()));
+        checkAttemptsKnown(storedKeys, garbage);
+    }
+
+    /** An attempt is committed before its uploads. No erasure may complete beside such objects, but they may be the only copy. */
+    private static void checkAttemptsKnown(List<String> storedKeys, Garbage garbage) throws IOException {
+        for (String key : storedKeys) {
+            if (ObjectKeys.parseAttemptId(key).orElse(0) >= garbage.getNextAttemptId()) {
+                throw new IOException("Object " + key + " is newer than the controllers' state. If a restore has"
+                        + " abandoned it, delete all objects aN-* with N from " + garbage.getNextAttemptId() + " on");
+            }
+        }
     }
 
     private boolean isDamageRecorded() {

@@ -150,6 +150,31 @@ class GarbageCollectorTest {
         assertThat(Checkpoints.listKeys(cluster.store)).endsWith(expectedKey);
     }
 
+    @Test
+    void anObjectOfAnUnknownAttemptStaysAndFailsTheOrphanScan() throws Exception {
+        cluster = new FakeCluster(directory, 1);
+        cluster.controller.assignPartitions(Role.INDEXER, "indexer", cluster.listPartitions());
+        Path unknown = Files.createFile(directory.resolve("store/a99-p0-1.text"));
+        Path orphan = Files.createFile(directory.resolve("store/a0-p0-2.rows"));
+        NodeConfig config = cluster.createConfig("indexer", Role.INDEXER);
+        StoreInventory inventory = new StoreInventory(
+                config, cluster.controller, cluster.store, new VerifiedStore(cluster.store, cluster.controller));
+        GarbageCollector collector = new GarbageCollector(config, cluster.controller, cluster.store, inventory);
+        CompletableFuture<Void> scan = collector.requestOrphanScan(_ -> false);
+        collector.start();
+        try {
+            AWAIT.until(() -> scan.isDone() || !getFailures().isEmpty());
+            assertThat(scan).isNotDone();
+            assertThat(getFailures().get("orphan_objects")).contains("a99-p0-1.text");
+            assertThat(orphan).doesNotExist();
+
+            Files.delete(unknown);
+            AWAIT.until(scan::isDone);
+        } finally {
+            collector.close();
+        }
+    }
+
     private Map<String, String> getFailures() {
         return cluster.controller.buildReport().getGarbageCollectionFailuresMap();
     }

@@ -19,6 +19,7 @@ import io.tidemark.index.segment.Retention;
 import io.tidemark.indexer.flush.FlushMonitor;
 import io.tidemark.indexer.flush.FlushSchedule;
 import io.tidemark.indexer.flush.LogBuffer;
+import io.tidemark.indexer.flush.PublicationFlush;
 import io.tidemark.indexer.gc.GarbageCollector;
 import io.tidemark.indexer.gc.StoreInventory;
 import io.tidemark.indexer.merge.PartitionTasks;
@@ -94,6 +95,7 @@ final class Coordinator {
     private final FlushMonitor monitor;
     private final EditCommitter committer;
     private final FlushSchedule schedule;
+    private final PublicationFlush publicationFlush;
     private final IndexerErasureTracker erasureTracker;
     private final List<PartitionTasks> states = new CopyOnWriteArrayList<>();
     private final List<RepairSchedule> repairSchedules = new CopyOnWriteArrayList<>();
@@ -160,6 +162,7 @@ final class Coordinator {
         controller.addReportContributor(erasureTracker::fillReport);
         this.schedule =
                 new FlushSchedule(config.settings().flushInterval(), view.getPartitionCount(), System.nanoTime());
+        this.publicationFlush = new PublicationFlush(view, config.settings().flushInterval());
         this.repairScheduleFactory = () -> new RepairSchedule(config.settings(), view);
         addNewPartitions();
     }
@@ -198,8 +201,10 @@ final class Coordinator {
             rewriteAdmission.updateRewrites(assigned, builder.getRetention());
             startErasureMerges();
         }
-        boolean isActive =
-                canEdit && (!view.isIndexingPaused() || assigned.stream().anyMatch(this::needsErasureFlush));
+        boolean isActive = canEdit
+                && (!view.isIndexingPaused()
+                        || assigned.stream().anyMatch(this::needsErasureFlush)
+                        || assigned.stream().anyMatch(publicationFlush::needsFlush));
         assigned.stream()
                 .forEach(partition -> states.get(partition)
                         .setDamage(view.getManifest(partition).getDamageList()));

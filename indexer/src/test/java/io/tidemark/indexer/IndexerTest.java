@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -178,6 +179,21 @@ class IndexerTest {
 
         cluster.controller.isIndexingPaused = false;
         verifySteadyState("indexer");
+    }
+
+    @Test
+    void flushesAPublicationWhilePaused() throws Exception {
+        cluster.controller.isIndexingPaused = true;
+        startIndexer("indexer", LARGE_BUFFER_BYTES);
+        cluster.writeRecords(10);
+        var _ = cluster.controller.createCollection("source", 1);
+        long publishedTs =
+                cluster.controller.publishCollection("source", "tickets").getPublishedTs();
+        cluster.controller.advanceTimestamp(TimeUnit.MINUTES.toMicros(1));
+
+        AWAIT.until(() -> cluster.listPartitions().stream()
+                .allMatch(partition -> cluster.controller.getManifest(partition).getFlushedTs() >= publishedTs));
+        AWAIT.until(() -> cluster.log.openSubscriptionCount.get() == 0);
     }
 
     @Test

@@ -1,6 +1,8 @@
 package io.tidemark.cli.recovery;
 
 import io.tidemark.api.CollectionNames;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.SegmentInfo;
@@ -40,6 +42,13 @@ final class RecoverySource {
         }
         initialNewestKey = keys.getLast();
         checkpoint = selectCheckpoint(keys, messages);
+        if (options.snapshotTs != null) {
+            try {
+                Epochs.checkNotSkipped(checkpoint.content().getEpochHistory(), "--snapshot-ts", options.snapshotTs);
+            } catch (TidemarkException skipped) {
+                throw new IOException(skipped.getMessage(), skipped);
+            }
+        }
         Set<String> missingNames = listMissingNames(checkpoint.content());
         if (!missingNames.isEmpty()) {
             throw new IOException(checkpoint.key() + " has no collection named " + missingNames

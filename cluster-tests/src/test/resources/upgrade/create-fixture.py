@@ -1,17 +1,15 @@
 #!/usr/bin/env python3
-"""Writes the archive that UpgradeTest opens: a data directory, and the responses of the release that wrote it.
+"""Writes the archive that UpgradeTest opens: a release's data directory, backup, exports and responses.
 
 Usage: create-fixture.py RELEASE_DIRECTORY/bin/tidemark OUTPUT.zip
-It uses the features of release 0.5.0. An older archive came from this script at that archive's commit.
+It uses the features of release 0.6.0. An older archive came from this script at that archive's commit.
 """
 
 import collections
 import contextlib
 import json
-import os
 import pathlib
 import random
-import signal
 import subprocess
 import sys
 import tempfile
@@ -42,9 +40,11 @@ COLLECTIONS = {
     "tickets": {"partitions": 2},
     "tenant": {"partitions": 1},
     "articles": {"partitions": 2, "analyzer": "english", "vector_dimensions": len(QUERY_VECTOR)},
+    "desk": {"partitions": 2, "text_fields": {"subject": 3, "body": 1}},
     "dropped": {"partitions": 2},
 }
-LOSS_COLLECTIONS = ["applied-loss", "unapplied-loss"]
+REBUILT_COLLECTIONS = ["reindexed", "loaded"]
+ID_COUNTS = {"tickets": 4400, "tenant": 50, "articles": 300, "desk": 100, "reindexed": 200, "loaded": 200}
 MAX_VERSION = 100
 TOPOLOGY_FIELDS = ["partition_count", "log_shard_count", "keyword_replica_count", "vector_replica_count"]
 generator = random.Random(1)
@@ -64,6 +64,9 @@ def send_request(url, method, path, body=None):
 def generate_upsert(collection, document_id):
     attributes = {"priority": generator.randrange(4), "tags": generator.sample(WORDS[:3], 1), "open": True}
     upsert = {"id": document_id, "text": generator.choice(TEXTS), "attributes": attributes}
+    if collection == "desk":
+        upsert["texts"] = {"subject": upsert.pop("text"), "body": generator.choice(TEXTS)}
+        attributes["price"] = generator.randrange(1000) / 8
     if generator.random() < 0.3:
         upsert["version"] = generator.randrange(MAX_VERSION)
     if "vector_dimensions" in COLLECTIONS.get(collection, {}) and generator.random() < 0.9:
@@ -89,11 +92,13 @@ def write_batch(url, collection, id_count, operation_count):
     return response["commit_ts"]
 
 
-def write_history(url):
+def write_history(launcher, url, directory):
     """Leaves merged, flushed and history segments, runs with a checkpoint, unflushed records, a pin and a topology."""
     for collection, settings in COLLECTIONS.items():
         send_request(url, "PUT", f"/v1/collections/{collection}", settings)
     write_batch(url, "dropped", 20, 20)
+    write_batch(url, "desk", 100, 80)
+    rebuild_collections(launcher, url, directory)
     timestamps = [write_batch(url, "tenant", 40, 30)]
     send_request(url, "DELETE", "/v1/collections/dropped")
     assert send_request(url, "POST", "/v1/admin/log-shards", {"count": 3})[0] == 200
@@ -106,11 +111,14 @@ def write_history(url):
     for _ in range(8):
         write_batch(url, "tickets", 600, 600)
     time.sleep(5)
+    copy_collections(launcher, url, directory)
     send_request(url, "POST", "/v1/admin/indexing", {"paused": True})
     time.sleep(2)
     for operation_count in [2200, 50]:
         write_batch(url, "articles", 300, 100)
         timestamps.append(write_batch(url, "tickets", 4400, operation_count))
+    for collection in ["articles", "desk", *REBUILT_COLLECTIONS]:
+        write_conditions(url, collection)
     timestamps.append(write_batch(url, "tenant", 50, 12))
     assert send_request(url, "POST", "/v1/pins", {"snapshot_ts": timestamps[0], "ttl_ms": 86400000})[0] == 200
     time.sleep(5)
@@ -124,47 +132,50 @@ def wait_until(condition, description):
         time.sleep(0.2)
 
 
-def write_truncated_batch(url, collection, id_count, operation_count):
-    commit_ts = write_batch(url, collection, id_count, operation_count)
-    path = f"/v1/collections/{collection}/changes?after_ts={commit_ts - 1}&limit=1"
-    wait_until(lambda: send_request(url, "GET", path)[0] == 410, "the truncation of the log")
-    return commit_ts
+def run_command(launcher, url, *arguments):
+    subprocess.run([launcher, *arguments, f"--url={url}"], check=True)
 
 
-def lose_segments(launcher, directory):
-    """Deletes all copies of one text file of each of LOSS_COLLECTIONS. Returns a snapshot that needs the first."""
-    with run_cluster(launcher, directory, "1s") as url:
-        for collection in LOSS_COLLECTIONS:
-            send_request(url, "PUT", f"/v1/collections/{collection}", {"partitions": 1})
-        write_truncated_batch(url, "applied-loss", 900, 900)
-        intact_files = set(directory.glob("objects/*.text"))
-        lost_ts = write_truncated_batch(url, "applied-loss", 100, 40)
-        write_truncated_batch(url, "unapplied-loss", 40, 40)
-    for lost_file in set(directory.glob("objects/*.text")) - intact_files:
-        for copy in list(directory.rglob(lost_file.name)):
-            copy.unlink()
-    return lost_ts
+def rebuild_collections(launcher, url, directory):
+    """Raises the partition count, and leaves a bulk-loaded and a reindexed collection."""
+    send_request(url, "PUT", "/v1/collections/reindexed", {"partitions": 2})
+    write_batch(url, "reindexed", 200, 150)
+    run_command(launcher, url, "set-partitions", "3")
+    run_command(launcher, url, "reindex", "--collection=reindexed", "--partitions=3", "--analyzer=multilingual_english")
+    with tempfile.NamedTemporaryFile("w", suffix=".ndjson", dir=directory) as rows:
+        rows.writelines(f"{json.dumps({'id': f't-{number}', 'text': TEXTS[number % 40]})}\n" for number in range(150))
+        rows.flush()
+        run_command(launcher, url, "bulk-load", "--collection=loaded", rows.name)
+    for collection in REBUILT_COLLECTIONS:
+        write_batch(url, collection, 200, 60)
 
 
-def list_losses(url):
-    return send_request(url, "GET", "/v1/admin/losses")[1]["losses"]
+def write_conditions(url, collection):
+    """Of these conditional deletes and patches, every second one is void."""
+    documents = send_request(url, "POST", f"/v1/collections/{collection}/scan", {"limit": 12})[1]["documents"]
+    targets = [{"id": row["id"], "if_commit_ts": row["commit_ts"] - index % 2} for index, row in enumerate(documents)]
+    change = {"vector": QUERY_VECTOR} if collection == "articles" else {"attributes": {"price": 0.1}}
+    body = {"deletes": targets[:6], "patches": [target | change for target in targets[6:]]}
+    status, response = send_request(url, "POST", f"/v1/collections/{collection}/write", body)
+    assert status == 200, response
+    return response["commit_ts"]
 
 
-def accept_loss(url, collection):
-    segments = [loss["segment"] for loss in list_losses(url) if loss["collections"] == [collection]]
-    assert len(segments) == 1, segments
-    assert send_request(url, "POST", "/v1/admin/accept-loss", {"segments": segments})[0] == 200
+def copy_collections(launcher, url, directory):
+    """Writes a backup and an export of each collection, all with the same documents."""
+    run_command(launcher, url, "backup", f"--object-store={directory / 'objects'}", f"--to={directory / 'backup'}")
+    (directory / "exports").mkdir()
+    for collection in ID_COUNTS:
+        run_command(launcher, url, "export", f"--collection={collection}", f"{directory}/exports/{collection}.ndjson")
 
 
-def list_requests(timestamps, lost_ts, pin_id):
+def list_requests(timestamps, pin_id):
     # A renewal also restores a pin that has expired since the archive was written.
     yield "PUT", f"/v1/pins/{pin_id}", {}
     yield "GET", "/v1/status", None
     yield "GET", "/v1/collections", None
     yield "GET", "/v1/collections/dropped", None
-    yield "GET", f"/v1/collections/applied-loss/changes?after_ts={lost_ts}", None
-    yield "POST", "/v1/collections/applied-loss/scan", {"snapshot_ts": lost_ts}
-    for collection, id_count in [("tickets", 4400), ("tenant", 50), ("articles", 300), ("applied-loss", 900)]:
+    for collection, id_count in ID_COUNTS.items():
         path = f"/v1/collections/{collection}"
         yield "GET", path, None
         yield "GET", f"{path}/changes?after_ts={timestamps[1 if collection == 'tenant' else 3]}&limit=2", None
@@ -183,15 +194,17 @@ def list_requests(timestamps, lost_ts, pin_id):
                     search["vector"] = QUERY_VECTOR
                 if mode == "keyword":
                     search |= {"count": True, "facets": ["group", "tags"]}
+                if mode == "keyword" and collection == "desk":
+                    yield "POST", path + "/search", {"search_fields": ["subject"], **search}
                 yield "POST", path + "/search", search
                 yield "POST", path + "/search", {"filter": {"field": "priority", "eq": 2}, **search}
             yield "POST", path + "/search", {"query": "late p", "prefix": True, "sort": {"field": "priority"}, **common}
 
 
-def record_exchanges(url, timestamps, lost_ts):
+def record_exchanges(url, timestamps):
     exchanges = []
     pin_id = send_request(url, "GET", "/v1/pins")[1]["pins"][0]["pin_id"]
-    requests = collections.deque(list_requests(timestamps, lost_ts, pin_id))
+    requests = collections.deque(list_requests(timestamps, pin_id))
     while requests:
         method, path, body = requests.popleft()
         status, response = send_request(url, method, path, body)
@@ -208,13 +221,13 @@ def record_exchanges(url, timestamps, lost_ts):
 
 
 @contextlib.contextmanager
-def run_cluster(launcher, directory, log_retention):
+def run_cluster(launcher, directory):
     """Yields the URL of the broker."""
     description_file = directory / "cluster.json"
     description_file.unlink(missing_ok=True)
     command = [launcher, "cluster", "up", "--port=0", "--partitions=2", "--replicas=1"]
     command += [f"--data-directory={directory}", "--set=flush_interval=2s"]
-    command += ["--set=snapshot_retention=876000h", f"--set=log_retention={log_retention}"]
+    command += ["--set=snapshot_retention=876000h", "--set=log_retention=876000h"]
     cluster = subprocess.Popen(command)
     try:
         wait_until(lambda: description_file.exists() or cluster.poll() is not None, "the cluster to start")
@@ -231,16 +244,8 @@ def main(launcher, output_path):
         (directory / "layout.json").write_text(
             json.dumps({"format_version": 1, "partition_count": 2, "rpc_ports": ports})
         )
-        lost_ts = lose_segments(launcher, directory)
-        with run_cluster(launcher, directory, "876000h") as url:
-            wait_until(lambda: len(list_losses(url)) == 2, "two lost segments")
-            accept_loss(url, "applied-loss")
-            wait_until(lambda: len(list_losses(url)) == 1, "the indexer to apply the loss")
-            write_batch(url, "applied-loss", 100, 40)
-            exchanges = record_exchanges(url, write_history(url), lost_ts)
-            nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
-            os.kill(next(node["pid"] for node in nodes if node["name"] == "indexer-0"), signal.SIGKILL)
-            accept_loss(url, "unapplied-loss")
+        with run_cluster(launcher, directory) as url:
+            exchanges = record_exchanges(url, write_history(launcher, url, directory))
         with zipfile.ZipFile(output_path, "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
             archive.writestr("exchanges.json", json.dumps(exchanges))
             for path in sorted(directory.rglob("*")):

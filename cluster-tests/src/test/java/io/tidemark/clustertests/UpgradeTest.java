@@ -3,6 +3,7 @@ package io.tidemark.clustertests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
 import io.tidemark.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -17,6 +18,8 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -30,6 +33,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Opens a data directory of an earlier release, and expects its responses. upgrade/create-fixture.py wrote both. */
 class UpgradeTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final int FEED_PAGE_SIZE = 2;
     private static final Map<String, String> SETTINGS =
             Map.of("flush_interval", "500ms", "snapshot_retention", "876000h", "log_retention", "876000h");
 
@@ -40,7 +44,13 @@ class UpgradeTest {
     private URI broker;
 
     @ParameterizedTest
-    @CsvSource({"0.1.0, true, true", "0.3.0, true, true", "0.4.0, false, false", "0.5.0, false, false"})
+    @CsvSource({
+        "0.1.0, true, true",
+        "0.3.0, true, true",
+        "0.4.0, false, false",
+        "0.5.0, false, false",
+        "0.6.0, false, false"
+    })
     void everySnapshotOfAReleaseSurvivesOpeningAndMerging(
             String release, boolean needsMigration, boolean hasEqualWeights) throws Exception {
         extractArchive("/upgrade/release-" + release + ".zip");
@@ -52,13 +62,15 @@ class UpgradeTest {
                 LocalCluster cluster = LocalCluster.start(new LocalCluster.Options(directory, 0, 2, 1, 3, SETTINGS))) {
             broker = cluster.getBrokers().getFirst();
             verifyExchanges(exchanges, release, hasEqualWeights);
-            assertThat(sendRequest("GET", "/v1/collections/tickets", "").body())
-                    .contains("analyzer")
-                    .doesNotContain("analyzer_revision");
+            if (isBefore(release, "0.6.0")) {
+                assertThat(sendRequest("GET", "/v1/collections/tickets", "").body())
+                        .contains("analyzer")
+                        .doesNotContain("analyzer_revision");
+            }
             for (String reader : List.of("keyword-reader-0", "vector-reader-0")) {
                 String readerLog = Files.readString(directory.resolve("logs").resolve(reader + ".log"));
                 assertThat(readerLog).doesNotContain("downloading it again");
-                if (!release.equals("0.5.0")) {
+                if (isBefore(release, "0.5.0")) {
                     assertThat(readerLog).contains("Replaying the whole delta");
                 }
             }
@@ -76,7 +88,46 @@ class UpgradeTest {
             if (release.equals("0.5.0")) {
                 verifyUnappliedLoss();
             }
+            if (!isBefore(release, "0.6.0")) {
+                verifyBackupAndExports();
+            }
         }
+    }
+
+    private static boolean isBefore(String release, String other) {
+        return release.compareTo(other) < 0;
+    }
+
+    /** The release wrote its backup and its exports without a write in between. */
+    private void verifyBackupAndExports() throws Exception {
+        List<Path> exports = MoreFiles.listFiles(directory.resolve("exports"));
+        assertThat(exports).hasSize(6);
+        for (Path export : exports) {
+            String name = MoreFiles.getNameWithoutExtension(export);
+            CommandResult.runCommand(
+                            broker,
+                            "recover",
+                            "--object-store=" + directory.resolve("backup"),
+                            "--collection=" + name,
+                            "--as=recovered-" + name)
+                    .requireSuccess();
+            CommandResult.runCommand(broker, "import", "--collection=imported-" + name, export.toString())
+                    .requireSuccess();
+            for (String copy : List.of("recovered-" + name, "imported-" + name)) {
+                Path file = directory.resolve(copy + ".ndjson");
+                CommandResult.runCommand(broker, "export", "--collection=" + copy, file.toString())
+                        .requireSuccess();
+                assertThat(readRows(file)).as(copy).isNotEmpty().isEqualTo(readRows(export));
+            }
+        }
+    }
+
+    /** Returns the rows between an export's header and its trailer, without the timestamps that a copy renews. */
+    private static Set<JsonNode> readRows(Path export) throws IOException {
+        List<String> lines = Files.readAllLines(export);
+        return lines.subList(1, lines.size() - 1).stream()
+                .<JsonNode>map(line -> ((ObjectNode) JsonMapper.shared().readTree(line)).without("commit_ts"))
+                .collect(Collectors.toSet());
     }
 
     /** Release 0.5.0 had accepted the loss of this collection's segment, but no indexer had applied it. */
@@ -128,7 +179,7 @@ class UpgradeTest {
                     exchange.get("method").asString(),
                     exchange.get("path").asString(),
                     body.isNull() ? "" : body.toString());
-            if (body.has("cursor") && body.has("sort") && !release.equals("0.5.0")) {
+            if (body.has("cursor") && body.has("sort") && isBefore(release, "0.5.0")) {
                 assertThat(response.body()).contains("cursor_expired", "an earlier release");
                 continue;
             }
@@ -139,11 +190,12 @@ class UpgradeTest {
                 // A later release may add fields.
                 ObjectNode expected =
                         ((ObjectNode) exchange.get("response")).without(List.of("manifest_version", "snapshot_ts"));
-                if (expected.has("changes") && expected.get("changes").isEmpty()) {
-                    // An empty page ends at the latest timestamp.
-                    expected.remove("through_ts");
+                if (expected.has("changes") && expected.get("changes").size() < FEED_PAGE_SIZE) {
+                    // A page that is not full ends at the latest timestamp.
+                    expected.remove(List.of("through_ts", "epoch_id"));
                 }
                 ObjectNode actual = (ObjectNode) JsonMapper.shared().readTree(response.body());
+                actual.path("collections").forEach(collection -> ((ObjectNode) collection).remove("identity_ts"));
                 assertThat(actual.retain(expected.propertyNames()).equals(expected))
                         .as(() -> exchange.get("path") + " " + body + " returned " + actual + ", expected " + expected)
                         .isTrue();

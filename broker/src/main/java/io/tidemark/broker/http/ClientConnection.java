@@ -19,7 +19,6 @@ import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpVersion;
 import io.tidemark.node.NetworkLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -148,13 +147,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** Waits for one more poll of the socket, because the read that completes a request does not see an end of stream behind it. */
     private boolean isClientWaiting() {
-        Executor afterNextPoll = task -> loop.execute(() -> {
+        CompletableFuture<Void> nextPoll = new CompletableFuture<>();
+        CompletableFuture<Boolean> result = nextPoll.thenCompose(_ -> probeClient());
+        loop.execute(() -> {
             channel.read();
-            var _ = loop.schedule(task, 0, TimeUnit.NANOSECONDS);
+            var _ = loop.schedule(() -> nextPoll.complete(null), 0, TimeUnit.NANOSECONDS);
         });
-        return CompletableFuture.supplyAsync(this::probeClient, afterNextPoll)
-                .thenCompose(result -> result)
-                .join();
+        return result.join();
     }
 
     /** One probe serves all pipelined requests, because each response tests the connection again. */

@@ -143,9 +143,8 @@ class TimingSimulationTest {
             creationsByName.put(name, creation);
             node.submitFallibleCommand(
                     Command.newBuilder()
-                            .setCreateCollection(CreateCollection.newBuilder()
-                                    .setName(name)
-                                    .setTtlMs(TimeUnit.MICROSECONDS.toMillis(LEASE_MICROS)))
+                            .setCreateCollection(
+                                    CreateCollection.newBuilder().setName(name).setTtlMs(LEASE_MICROS / 1_000))
                             .build(),
                     failure -> recordFailure(creation, failure));
         }

@@ -10,3 +10,5 @@ The independent testers of release 0.6.0 read these in the code, and had no scri
 | A purge misses a superseded reader that never resumes, or the hidden collection of a killed `bulk-load` | Fixed with [the paused duplicate](purge-misses-paused-duplicate.md) and [the killed `recover`](purge-misses-killed-recover.md). |
 | `backup --keep` runs beside a repair | Only read: a repair verifies each file and changes nothing if one is missing, and its next attempt lists the backup again. |
 | An S3 `PUT` arrives after its object's deletion | Not tried. It loses no data, and by the code the next orphan scan deletes it, which can be after a purge has been confirmed. |
+| A repair refuses a replay for a bulk load that had no row in the partition | Reproduced in `StoreFaultSimulationTest.theLogRepairsAPartitionInWhichALoadHadNoRow`. The collection now records those partitions. |
+| A purge does not wait for a stopped log node that is still joining a group | Only read: a joining member is `ACTIVE`, so it is among the shard's members, for which a purge waits. |

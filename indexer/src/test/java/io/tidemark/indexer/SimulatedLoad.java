@@ -4,7 +4,9 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.CollectionNames;
 import io.tidemark.api.Limits;
+import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.Partitioning;
+import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
@@ -150,6 +152,11 @@ final class SimulatedLoad {
 
     void finishTask(StoreModel model) throws IOException {
         Collection collection = status.getCollection();
+        if (DamagedSegment.listSegments(controller).stream()
+                .anyMatch(segment -> SegmentCollections.containsId(segment.info(), collection.getId()))) {
+            // The controller refuses the publication until the repair.
+            return;
+        }
         LoadTaskReport.Builder report = LoadTaskReport.newBuilder()
                 .setPhase(status.getPhase())
                 .setIndex(status.getOwnedIndexes(0))

@@ -207,6 +207,33 @@ class StoreFaultSimulationTest {
         assertThat(listDamagedSegments()).as("the damage after the rollback").isEmpty();
     }
 
+    @Test
+    void theLogRepairsAPartitionInWhichALoadHadNoRow() throws IOException {
+        startCluster(1);
+        Random withoutRows = new Random() {
+            @Override
+            public int nextInt(int bound) {
+                return 0;
+            }
+        };
+        SimulatedLoad load = new SimulatedLoad(controller, store, directory.resolve("loads"), withoutRows, ID_COUNT);
+        while (load.isRunning()) {
+            load.finishTask(model);
+        }
+        for (int index = 0; index < 30; index++) {
+            writeRecord();
+        }
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            commitEdit(indexer.flushPartition(partition));
+        }
+
+        store.objects.clear();
+        restartIndexer(true);
+        repairAllDamage();
+
+        assertThat(listDamagedSegments()).isEmpty();
+    }
+
     private void writeRecordsThatLeaveTheLog() throws IOException {
         for (int index = 0; index < 20; index++) {
             writeRecord();

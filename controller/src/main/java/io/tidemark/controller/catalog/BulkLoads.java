@@ -134,7 +134,7 @@ public final class BulkLoads {
             }
         }
         if (collection.getIsLoading() && getPhase(load) == LoadPhase.LOAD_PUBLISHING) {
-            attachSegments(load, collection, ts, changes);
+            attachSegments(load, collection, tracksIdentity, ts, changes);
         }
         assignTasks(load, command, ts);
         return buildStatus(load, command, ts);
@@ -198,14 +198,23 @@ public final class BulkLoads {
         }
     }
 
-    private void attachSegments(BulkLoad.Builder load, Collection collection, long ts, ViewUpdate.Builder changes) {
+    private void attachSegments(
+            BulkLoad.Builder load,
+            Collection collection,
+            boolean recordsEmptyPartitions,
+            long ts,
+            ViewUpdate.Builder changes) {
         int[] partitions = Partitioning.listPartitions(collection, manifests.getPartitionCount());
+        Collection.Builder loaded = collection.toBuilder();
         for (Task.Builder task : listTasks(load, LoadPhase.LOAD_BUILDING)) {
             LoadTaskReport report = task.getReport();
+            if (recordsEmptyPartitions && !report.hasSegment()) {
+                loaded.addEmptyLoadPartitions(partitions[report.getIndex()]);
+            }
             manifests.attachSegment(
                     partitions[report.getIndex()], report.hasSegment() ? report.getSegment() : null, ts, changes);
         }
-        catalog.finishLoading(collection, ts, changes);
+        catalog.finishLoading(loaded.build(), ts, changes);
         ledger.abortAttempt(getAttemptOwner(collection.getId()));
     }
 

@@ -151,6 +151,7 @@ final class SegmentRepair {
                 .max()
                 .orElse(0);
         return PartitionManifest.newBuilder()
+                .setPartition(target.partition())
                 .setFlushedTs(flushedTs)
                 .addAllSegments(segments.stream()
                         .filter(segment -> segment.getThroughTs() <= flushedTs && !segment.equals(target.info()))
@@ -229,6 +230,7 @@ final class SegmentRepair {
 
     static boolean lacksLoad(PartitionManifest base, Collection collection) {
         return collection.getLoadedTs() > Math.max(base.getLoadTs(), base.getFlushedTs())
+                && !collection.getEmptyLoadPartitionsList().contains(base.getPartition())
                 && streamSegments(base, collection).findAny().isEmpty();
     }
 

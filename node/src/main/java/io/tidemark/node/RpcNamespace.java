@@ -103,7 +103,7 @@ public final class RpcNamespace implements ClientInterceptor {
                         : createRefusal(Status.UNAVAILABLE, Release.describeMismatch(callerVersion));
             }
 
-            /** gRPC would refuse a missing method before {@link RecipientCheck} has seen the call. */
+            // gRPC would refuse a missing method before RecipientCheck has seen the call.
             private ServerMethodDefinition<?, ?> findService(String name) {
                 ServerMethodDefinition<?, ?> method = services.lookupMethod(name);
                 return method != null ? method : createRefusal(Status.UNIMPLEMENTED, "Method not found: " + name);

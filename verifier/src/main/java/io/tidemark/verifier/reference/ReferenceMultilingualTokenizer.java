@@ -92,6 +92,10 @@ final class ReferenceMultilingualTokenizer {
         folded = builder.toString();
     }
 
+    static int measureFoldedLength(int revision, String text) {
+        return new ReferenceMultilingualTokenizer(revision, ReferenceFolding.normalizeText(text)).folded.length();
+    }
+
     static List<ReferenceToken> tokenizeText(int revision, String text) {
         ReferenceMultilingualTokenizer tokenizer =
                 new ReferenceMultilingualTokenizer(revision, ReferenceFolding.normalizeText(text));

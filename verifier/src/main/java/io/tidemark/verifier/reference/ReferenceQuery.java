@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param terms the distinct tokens that score, in the order of their sum
  * @param words those that are neither quoted nor excluded
  * @param clauses for each of {@code words}, the terms that stand for it
+ * @param completeClauses as {@code clauses}, with the variants that a long query omits
  * @param prefix the last word before stemming, if it is a prefix clause
  */
 record ReferenceQuery(
@@ -35,6 +37,7 @@ record ReferenceQuery(
         List<String> terms,
         List<ReferenceToken> words,
         List<List<String>> clauses,
+        List<List<String>> completeClauses,
         List<ReferencePhrase> requiredPhrases,
         List<ReferencePhrase> excludedPhrases,
         @Nullable String prefix) {
@@ -55,10 +58,10 @@ record ReferenceQuery(
 
     private record Piece(
             Role role, String text, List<ReferenceToken> tokens, Map<ReferenceToken, List<String>> synonymsByWord) {
-        Stream<List<String>> streamClauses(ReferenceAnalyzer analyzer, Set<String> terms) {
+        Stream<List<String>> streamClauses(ReferenceAnalyzer analyzer, Predicate<String> isTerm) {
             List<ReferenceToken> stems = analyzer.isMultilingual() ? listParticleStems() : List.of();
             List<ReferenceToken> variants = Stream.concat(tokens.stream(), stems.stream())
-                    .filter(token -> token.isQueryVariant() && terms.contains(token.term()))
+                    .filter(token -> token.isQueryVariant() && isTerm.test(token.term()))
                     .toList();
             return tokens.stream()
                     .filter(token -> token.kind() == Kind.WORD)
@@ -68,7 +71,7 @@ record ReferenceQuery(
                                                     variants.stream().filter(word::overlapsToken))
                                             .map(ReferenceToken::term),
                                     synonymsByWord.getOrDefault(word, List.of()).stream()
-                                            .filter(terms::contains))
+                                            .filter(isTerm))
                             .toList());
         }
 
@@ -101,7 +104,22 @@ record ReferenceQuery(
                                 .flatMap(token -> synonyms.listSynonyms(token.term()).stream())
                                 .toList());
             }
-            return new Piece(role, text, corrected.tokens(), found);
+            return new Piece(role, correctText(analyzer, corrections), corrected.tokens(), found);
+        }
+
+        /** Returns the text to embed, in which each correction has replaced the characters of its word. */
+        private String correctText(ReferenceAnalyzer analyzer, Map<String, String> corrections) {
+            StringBuilder corrected = new StringBuilder();
+            int copiedLength = 0;
+            for (ReferenceToken word : listWords(tokens)) {
+                String correction = corrections.get(word.unstemmed());
+                if (correction != null) {
+                    int start = ReferenceTokenizer.findUnfoldedOffset(analyzer, text, word.start());
+                    corrected.append(text, copiedLength, start).append(" " + correction + " ");
+                    copiedLength = ReferenceTokenizer.findUnfoldedOffset(analyzer, text, word.end());
+                }
+            }
+            return corrected.append(text, copiedLength, text.length()).toString();
         }
 
         /** Returns each word that precedes the longest final Korean particle, as a variant that covers the particle. */
@@ -162,9 +180,13 @@ record ReferenceQuery(
                 .toList());
         Set<String> termSet = Set.copyOf(terms);
         List<List<String>> clauses = new ArrayList<>();
-        scoringPieces.stream()
-                .filter(piece -> piece.role() == Role.ORDINARY)
-                .forEach(piece -> piece.streamClauses(analyzer, termSet).forEach(clauses::add));
+        List<List<String>> completeClauses = new ArrayList<>();
+        for (Piece piece : scoringPieces) {
+            if (piece.role() == Role.ORDINARY) {
+                piece.streamClauses(analyzer, termSet::contains).forEach(clauses::add);
+                piece.streamClauses(analyzer, _ -> true).forEach(completeClauses::add);
+            }
+        }
         if (hasPrefix) {
             clauses.add(Stream.concat(clauses.removeLast().stream(), voicedForms.stream())
                     .toList());
@@ -175,10 +197,6 @@ record ReferenceQuery(
                         ? List.of()
                         : scoringPieces.stream()
                                 .flatMap(piece -> ReferenceTokenizer.tokenizeText(piece.text()).stream())
-                                .flatMap(token -> corrections.isEmpty()
-                                        ? Stream.of(token)
-                                        : ReferenceTokenizer.tokenizeText(corrections.getOrDefault(token, token))
-                                                .stream())
                                 .toList(),
                 terms,
                 scoringPieces.stream()
@@ -186,6 +204,7 @@ record ReferenceQuery(
                         .flatMap(piece -> listWords(piece.tokens()).stream())
                         .toList(),
                 clauses,
+                completeClauses,
                 listPhrases(analyzer, pieces, Role.REQUIRED),
                 listPhrases(analyzer, pieces, Role.EXCLUDED),
                 prefix);

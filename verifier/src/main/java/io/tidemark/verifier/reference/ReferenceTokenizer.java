@@ -26,8 +26,7 @@ public final class ReferenceTokenizer {
     }
 
     private static List<ReferenceToken> listStandardTokens(String text) {
-        String folded = Normalizer2.getNFKCCasefoldInstance().normalize(text);
-        int[] codePoints = stripLatinAccents(folded).codePoints().toArray();
+        int[] codePoints = foldText(text);
         List<ReferenceToken> tokens = new ArrayList<>();
         CharacterClass runClass = CharacterClass.SEPARATOR;
         int runStart = 0;
@@ -49,6 +48,31 @@ public final class ReferenceTokenizer {
                 ? ReferenceMultilingualTokenizer.tokenizeText(analyzer.revision(), text).stream()
                 : listStandardTokens(text).stream();
         return (analyzer.hasStemming() ? tokens.map(ReferenceToken::applyStemmer) : tokens).toList();
+    }
+
+    /** Returns the length of the longest prefix of {@code text} that ends at or before {@code foldedOffset} once it is folded. */
+    static int findUnfoldedOffset(ReferenceAnalyzer analyzer, String text, int foldedOffset) {
+        int low = 0;
+        int high = text.codePointCount(0, text.length());
+        while (low < high) {
+            int middle = (low + high + 1) / 2;
+            String prefix = text.substring(0, text.offsetByCodePoints(0, middle));
+            int foldedLength = analyzer.isMultilingual()
+                    ? ReferenceMultilingualTokenizer.measureFoldedLength(analyzer.revision(), prefix)
+                    : foldText(prefix).length;
+            if (foldedLength <= foldedOffset) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return text.offsetByCodePoints(0, low);
+    }
+
+    private static int[] foldText(String text) {
+        return stripLatinAccents(Normalizer2.getNFKCCasefoldInstance().normalize(text))
+                .codePoints()
+                .toArray();
     }
 
     public static List<String> listIndexedTokens(ReferenceAnalyzer analyzer, String text) {

@@ -2,10 +2,12 @@ package io.tidemark.verifier.reference;
 
 import com.ibm.icu.lang.UCharacter;
 import io.tidemark.client.Filter;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +23,8 @@ final class ReferenceTypos {
 
     private final ReferenceQuery query;
     private final Map<String, Integer> documentCounts = new HashMap<>();
+    /** The distinct tokens of the documents, without their positions and kinds. */
+    private final Set<ReferenceToken> documentTokens = new HashSet<>();
 
     ReferenceTypos(
             ReferenceQuery query,
@@ -30,34 +34,50 @@ final class ReferenceTypos {
         this.query = query;
         Map<Integer, Integer> countsById = new HashMap<>();
         for (int index = 0; index < snapshot.liveRows().length; index++) {
-            if (ReferenceFilter.matchesFilter(
-                    filter, snapshot.getLiveVersion(index).attributes())) {
+            DocumentVersion version = snapshot.getLiveVersion(index);
+            if (ReferenceFilter.matchesFilter(filter, version.attributes())) {
                 Arrays.stream(snapshot.tokenIds(), snapshot.getTokenStart(index), snapshot.getTokenEnd(index))
                         .distinct()
                         .forEach(id -> countsById.merge(id, 1, Integer::sum));
+                if (query.analyzer().hasStemming()) {
+                    addUnstemmedTokens(version);
+                }
             }
         }
         tokenIds.forEach((token, id) -> documentCounts.compute(token, (_, _) -> countsById.get(id)));
+        if (!query.analyzer().hasStemming()) {
+            documentCounts.keySet().forEach(term -> addToken(term, term));
+        }
+    }
+
+    private void addUnstemmedTokens(DocumentVersion version) {
+        Map<String, String> texts = version.texts();
+        for (String text : texts == null ? List.of(version.text()) : texts.values()) {
+            TokenCache.analyzeText(query.analyzer(), text).forEach(token -> addToken(token.unstemmed(), token.term()));
+        }
+    }
+
+    private void addToken(String unstemmed, String term) {
+        documentTokens.add(new ReferenceToken(ReferenceToken.Kind.WORD, unstemmed, term, 0, 0));
     }
 
     Map<String, String> findCorrections() {
-        Map<String, String> absentTermsByWord = new LinkedHashMap<>();
-        query.words().stream()
+        Set<String> absentWords = query.words().stream()
                 .filter(this::isCorrectable)
-                .forEach(word -> absentTermsByWord.put(word.unstemmed(), word.term()));
+                .map(ReferenceToken::unstemmed)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
         for (int index = 0; index < query.words().size(); index++) {
-            ReferenceToken word = query.words().get(index);
-            if (query.clauses().get(index).stream().anyMatch(documentCounts::containsKey)
-                    || (word.unstemmed().equals(query.prefix())
-                            && documentCounts.keySet().stream().anyMatch(token -> token.startsWith(word.term())))) {
-                absentTermsByWord.remove(word.unstemmed());
+            if (query.completeClauses().get(index).stream().anyMatch(documentCounts::containsKey)) {
+                absentWords.remove(query.words().get(index).unstemmed());
             }
         }
+        if (documentTokens.stream().anyMatch(query::matchesPrefix)) {
+            absentWords.remove(query.prefix());
+        }
         Map<String, String> corrections = new LinkedHashMap<>();
-        absentTermsByWord.entrySet().stream()
+        absentWords.stream()
                 .limit(MAX_ABSENT_WORD_COUNT)
-                .forEach(entry -> findCorrection(entry.getKey(), entry.getValue())
-                        .ifPresent(term -> corrections.put(entry.getKey(), term)));
+                .forEach(word -> findCorrection(word).ifPresent(term -> corrections.put(word, term)));
         return corrections;
     }
 
@@ -67,40 +87,15 @@ final class ReferenceTypos {
                 && !ReferencePhrase.fromTokens(query.analyzer(), List.of(word)).hasUnspacedRun();
     }
 
-    private Optional<String> findCorrection(String word, String term) {
-        int maxEditCount = word.codePoints().count() >= MIN_TWO_EDIT_LENGTH ? 2 : 1;
-        Set<String> stems = listEditedStems(word);
-        return documentCounts.entrySet().stream()
-                .filter(entry -> stems.contains(entry.getKey())
-                        || countEdits(
-                                        term.codePoints().toArray(),
-                                        entry.getKey().codePoints().toArray())
-                                <= maxEditCount)
-                .min(Map.Entry.<String, Integer>comparingByValue()
-                        .reversed()
-                        .thenComparing(Map.Entry.comparingByKey(DocumentVersion.ID_ORDER)))
-                .map(Map.Entry::getKey);
-    }
-
-    private Set<String> listEditedStems(String word) {
-        if (!query.analyzer().hasStemming() || !word.matches("[a-z]+")) {
-            return Set.of();
-        }
-        List<StringBuilder> edits = new ArrayList<>();
-        for (char letter = 'a'; letter <= 'z'; letter++) {
-            edits.add(new StringBuilder(word).append(letter));
-            for (int index = 0; index < word.length(); index++) {
-                edits.add(new StringBuilder(word).insert(index, letter));
-                edits.add(new StringBuilder(word).deleteCharAt(index).insert(index, letter));
-            }
-        }
-        for (int index = 0; index < word.length(); index++) {
-            edits.add(new StringBuilder(word).deleteCharAt(index));
-            edits.add(new StringBuilder(word).deleteCharAt(index).insert(Math.max(0, index - 1), word.charAt(index)));
-        }
-        return edits.stream()
-                .map(edit -> ReferenceStemmer.stemToken(edit.toString()))
-                .collect(Collectors.toSet());
+    private Optional<String> findCorrection(String word) {
+        int[] codePoints = word.codePoints().toArray();
+        int maxEditCount = codePoints.length >= MIN_TWO_EDIT_LENGTH ? 2 : 1;
+        return documentTokens.stream()
+                .filter(token ->
+                        countEdits(codePoints, token.unstemmed().codePoints().toArray()) <= maxEditCount)
+                .map(ReferenceToken::term)
+                .min(Comparator.<String>comparingInt(term -> -documentCounts.getOrDefault(term, 0))
+                        .thenComparing(DocumentVersion.ID_ORDER));
     }
 
     /** Returns the optimal string alignment distance. */

@@ -1,6 +1,7 @@
 # Suspected losses around backups
 
-**Found by** the independent testers of backups and of the runbooks, from reading the code. The first four were reproduced in `BackupCopierTest`, and are fixed.
+**Found by** the independent testers of backups, of the runbooks and of the operator's tools, from reading the code. Those with a test were reproduced, and are fixed.
+A test without a class is in `BackupCopierTest`.
 
 | Suspicion | Result | Test |
 |---|---|---|
@@ -8,4 +9,7 @@
 | After a restore of all disks, backups continue in the same location | `--keep` then deleted the only copy of the abandoned writes, and `--snapshot-ts` could mix both histories. A checkpoint now has the epochs, and a run refuses a location whose last write the cluster lacks. | `refusesAClusterThatLacksAWriteOfTheLastBackup` |
 | Two clusters race for an empty `--to`, and both are refused from then on | The run that finds another marker beside the one that it wrote deletes its own. | `theLoserOfARaceForAnEmptyLocationLeavesNoMarker` |
 | One unreadable object or checkpoint in `--to` fails every run | The object is copied again. The checkpoint is reported, and no object is deleted while it remains. | `continuesPastUnreadableFilesOfEarlierBackups` |
+| A salvage takes every object of an unmounted volume as lost, and publishes an empty collection | Before it accepts damage, `recover` checks that the location has checkpoints and is the same directory. | `RecoverySourceTest.theObjectsOfAnUnmountedVolumeDoNotCountAsLost` |
+| A `recover` that spans a move of the store loads into the old location | Each load now needs [its own proof](recover-loads-into-store-copy.md). | `LiveStoreCheckTest` |
+| A damaged collection that is renamed while its partition cannot flush has no salvage under the new name | Not tried. By the code, the checkpoints from before the damage are held, and have it under the old name. | |
 | A full location stays full, because `--keep` follows a successful copy | True by the code, and unchanged: the run fails and loses nothing, whereas a failing run that deletes backups could. | |

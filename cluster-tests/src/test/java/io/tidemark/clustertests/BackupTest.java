@@ -204,8 +204,9 @@ class BackupTest {
         };
         replacement.run();
         AtomicBoolean isStopping = new AtomicBoolean();
-        CompletableFuture<Void> load =
-                CompletableFuture.allOf(repeatUntil(isStopping, replacement), repeatUntil(isStopping, replacement));
+        CompletableFuture<Void> load = CompletableFuture.allOf(IntStream.range(0, 2)
+                .mapToObj(_ -> repeatUntil(isStopping, replacement))
+                .toArray(CompletableFuture<?>[]::new));
         try {
             var _ = runBackup("--timeout=60s");
         } finally {
@@ -498,7 +499,7 @@ class BackupTest {
         AtomicBoolean isFirstDownload = new AtomicBoolean(true);
         try (ObjectStore backup = ObjectStore.open(getBackup().toString())) {
             ObjectStore changing = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
-                String key = arguments[0].toString();
+                String key = arguments == null ? "" : arguments[0].toString();
                 if (key.endsWith(".rows") && isFirstDownload.getAndSet(false)) {
                     action.run();
                     await().atMost(TIMEOUT).until(() -> {

@@ -117,7 +117,8 @@ final class S3Connection implements AutoCloseable {
                         .useFips(Boolean.parseBoolean(variables.get("AWS_USE_FIPS_ENDPOINT")))
                         .useDualStack(Boolean.parseBoolean(variables.get("AWS_USE_DUALSTACK_ENDPOINT"))))
                 .join()
-                .url();
+                .endpointUrl()
+                .toUri();
     }
 
     private static Region getRegion(Map<String, String> variables) {

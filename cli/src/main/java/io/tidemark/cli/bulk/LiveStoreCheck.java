@@ -8,22 +8,25 @@ import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
  * Tells the cluster's store from a copy, which has the same marker, without writing to it: only the store gets a checkpoint
- * with a load's new collection. One proof serves all loads of a process. Thread-safe.
+ * with a load's new collection. Each load needs its own proof, because the store can move. Thread-safe.
  */
 final class LiveStoreCheck {
     /** Covers the takeover of the checkpoints by another indexer. */
     static final Duration TIMEOUT = Duration.ofSeconds(50);
 
     private final Duration timeout;
-    private final Stopwatch sinceFirstCall = Stopwatch.createUnstarted();
+    /** Runs while some load has no proof, so that the later loads of a process do not wait again. */
+    private final Stopwatch waitTime = Stopwatch.createUnstarted();
+
+    private final Set<Creation> confirmed = new HashSet<>();
     private String newestKey = "";
     private Set<Creation> creations = Set.of();
-    private boolean isConfirmed;
 
     /** Controllers on restored disks assign an id again. */
     private record Creation(long id, long ts) {
@@ -38,11 +41,9 @@ final class LiveStoreCheck {
 
     /** Returns false while there is no proof, and throws once the timeout has passed without one. */
     synchronized boolean confirmStore(ObjectStore store, Collection loading) throws IOException {
-        if (isConfirmed) {
+        Creation creation = new Creation(loading);
+        if (confirmed.contains(creation)) {
             return true;
-        }
-        if (!sinceFirstCall.isRunning()) {
-            sinceFirstCall.start();
         }
         String key = Iterables.getLast(Checkpoints.listKeys(store), "");
         if (!key.equals(newestKey)) {
@@ -52,12 +53,19 @@ final class LiveStoreCheck {
                     .collect(Collectors.toSet());
             newestKey = key;
         }
-        isConfirmed = creations.contains(new Creation(loading));
-        if (!isConfirmed && sinceFirstCall.elapsed().compareTo(timeout) >= 0) {
+        if (creations.contains(creation)) {
+            confirmed.add(creation);
+            waitTime.reset();
+            return true;
+        }
+        if (!waitTime.isRunning()) {
+            waitTime.start();
+        }
+        if (waitTime.elapsed().compareTo(timeout) >= 0) {
             throw new IOException("The object store got no checkpoint with the new collection within "
                     + timeout.toSeconds() + " s. Check that the indexers run, and that this machine's path or AWS_*"
                     + " variables name their store and not a copy");
         }
-        return isConfirmed;
+        return false;
     }
 }

@@ -27,6 +27,7 @@ final class RecoverySource {
 
     private final ObjectStore store;
     private final RecoveryOptions options;
+    private final String directoryId;
     private final String initialNewestKey;
     private final Set<String> damagedKeys = new TreeSet<>();
     private StoredCheckpoint checkpoint;
@@ -34,6 +35,7 @@ final class RecoverySource {
     RecoverySource(ObjectStore store, RecoveryOptions options, Consumer<String> messages) throws IOException {
         this.store = store;
         this.options = options;
+        directoryId = store.readDirectoryId();
         List<String> keys = Checkpoints.listKeys(store);
         if (keys.isEmpty()) {
             throw new IOException(
@@ -226,9 +228,13 @@ final class RecoverySource {
         if (damagedSegments.isEmpty()) {
             return false;
         }
-        List<String> newerKeys = Checkpoints.listKeys(store).stream()
-                .filter(key -> key.compareTo(initialNewestKey) > 0)
-                .toList();
+        List<String> keys = Checkpoints.listKeys(store);
+        if (keys.isEmpty() || !store.readDirectoryId().equals(directoryId)) {
+            throw new IOException("--object-store has lost its checkpoints during the run. If its volume was unmounted,"
+                    + " mount it and repeat the command");
+        }
+        List<String> newerKeys =
+                keys.stream().filter(key -> key.compareTo(initialNewestKey) > 0).toList();
         Optional<StoredCheckpoint> newer = StoredCheckpoint.findNewest(store, newerKeys, _ -> true)
                 .filter(newest -> !newest.content()
                         .getManifests(partition)

@@ -33,6 +33,9 @@ class LiveStoreCheckTest {
             writeCheckpoint(store, LOADING);
 
             assertThat(check.confirmStore(store, LOADING)).isTrue();
+            assertThat(check.confirmStore(store, LOADING.toBuilder().setId(3).build()))
+                    .as("a load after a move of the store")
+                    .isFalse();
         }
     }
 

@@ -7,11 +7,37 @@ import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RecoverySourceTest {
+    @Test
+    void theObjectsOfAnUnmountedVolumeDoNotCountAsLost(@TempDir Path directory) throws IOException {
+        Checkpoint.Builder checkpoint = Checkpoint.newBuilder().setFormatVersion(Checkpoints.FORMAT_VERSION);
+        checkpoint.addCollectionsBuilder().setName("tickets").setPartitionCount(1);
+        checkpoint
+                .addManifestsBuilder()
+                .addSegmentsBuilder()
+                .setName("a1-p0-1")
+                .addFilesBuilder()
+                .setExtension("rows");
+        RecoveryOptions options = new RecoveryOptions();
+        options.temporaryDirectory = directory;
+        Path mountPoint = directory.resolve("store");
+        try (ObjectStore store = ObjectStore.open(mountPoint.toString())) {
+            Checkpoints.writeCheckpoint(store, 50, checkpoint.build(), directory);
+            RecoverySource source = new RecoverySource(store, options, _ -> {});
+            Files.move(mountPoint, directory.resolve("volume"));
+            Files.createDirectory(mountPoint);
+
+            assertThatThrownBy(() -> source.loadPartition(0, checkpoint.getCollectionsList())
+                            .close())
+                    .hasMessageContaining("unmounted");
+        }
+    }
+
     @Test
     void refusesATimestampThatTheHistorySkips(@TempDir Path directory) throws IOException {
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder().setFormatVersion(Checkpoints.FORMAT_VERSION);

@@ -33,7 +33,6 @@ record LoadClient(TidemarkClient client) {
         return sendRequest(createRequest().put("update", Base64.getEncoder().encodeToString(update.toByteArray())));
     }
 
-    /** The broker expects the version first, before any field whose meaning depends on it. */
     private static ObjectNode createRequest() {
         return Json.MAPPER.createObjectNode().put("protocol_version", Release.PROTOCOL_VERSION);
     }

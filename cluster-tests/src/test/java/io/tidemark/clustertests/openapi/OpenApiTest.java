@@ -132,6 +132,13 @@ class OpenApiTest {
                 .asString();
         callOperation("renew_hidden_collection", hiddenName, "{'ttl_ms': 600000}");
         callOperation("replace_collection", "c", "{'source': '" + hiddenName + "', 'if_absent': true}");
+        JsonNode replaced = callOperation("get_collection", "c", "");
+        callOperation("create_collection", "c-next", "");
+        callOperation(
+                "replace_collection",
+                "c",
+                "{'source': 'c-next', 'if_identity_ts': %s, 'if_unchanged_after_ts': %s}"
+                        .formatted(replaced.get("identity_ts"), replaced.get("snapshot_ts")));
         callOperation("drop_collection", "b", "");
         String pinId = callOperation("create_pin", "", "{'ttl_ms': 60000, 'hold_changes': true}")
                 .get("pin_id")
@@ -149,15 +156,12 @@ class OpenApiTest {
         String reader = status.at("/partitions/0/keyword_readers/0").asString();
         callOperation("request_flush", "", "");
         callOperation("report_backup", "", "{'snapshot_ts': " + commitTs + "}");
-        JsonNode started = callOperation("update_load", "", "{'start': {'collection': 'loaded'}}");
-        LoadStatus load = Assertions.assertDoesNotThrow(() -> LoadStatus.parseFrom(
-                Base64.getDecoder().decode(started.get("status").asString())));
+        LoadStatus load = updateLoad("'start': {'collection': 'loaded'}");
         UpdateLoad update = UpdateLoad.newBuilder()
                 .setCollectionId(load.getCollection().getId())
                 .setWorkerId(1)
                 .build();
-        callOperation(
-                "update_load", "", "{'update': '" + Base64.getEncoder().encodeToString(update.toByteArray()) + "'");
+        updateLoad("'update': '" + Base64.getEncoder().encodeToString(update.toByteArray()) + "'");
         callOperation("set_indexing", "", "{'paused': false}");
         callOperation("drain_node", "", "{'node': '" + reader + "', 'draining': false}");
         callOperation("list_losses", "", "");
@@ -241,7 +245,7 @@ class OpenApiTest {
                         .setIsFinished(true);
             }
             load = updateLoad("'update': '"
-                    + Base64.getEncoder().encodeToString(update.build().toByteArray()) + "'}");
+                    + Base64.getEncoder().encodeToString(update.build().toByteArray()) + "'");
         }
         callOperation(
                 "advance_reindex",

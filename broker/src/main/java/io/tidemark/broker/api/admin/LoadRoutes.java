@@ -87,28 +87,30 @@ record LoadRoutes(ControllerClient controller) {
 
     private Function<Deadline, LoadStatus.Builder> readAction(JsonInput input) {
         Function<Deadline, LoadStatus.Builder> action = null;
-        checkProtocolVersion(input);
+        int protocolVersion = Release.NO_PROTOCOL_VERSION;
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
-            action = switch (name) {
-                case "start" -> readStart(input);
+            switch (name) {
+                case "protocol_version" -> {
+                    protocolVersion = input.readOptionalInteger(0, Integer.MAX_VALUE, protocolVersion);
+                    checkProtocolVersion(protocolVersion);
+                }
+                case "start" -> action = readStart(input);
                 case "update" -> {
                     UpdateLoad update = readUpdate(input);
-                    yield deadline -> updateLoad(update, deadline);
+                    action = deadline -> updateLoad(update, deadline);
                 }
-                default -> throw input.refuseField("start or update");
-            };
+                default -> throw input.refuseField("protocol_version, start or update");
+            }
         }
         if (action == null) {
             throw JsonInput.createFailure("'start' or 'update' is required; use `tidemark bulk-load`");
         }
+        checkProtocolVersion(protocolVersion);
         return action;
     }
 
     /** A worker writes segments itself, so one of another release would ignore settings that it does not know. */
-    private static void checkProtocolVersion(JsonInput input) {
-        int version = "protocol_version".equals(input.readFieldName())
-                ? input.readOptionalInteger(0, Integer.MAX_VALUE, Release.NO_PROTOCOL_VERSION)
-                : Release.NO_PROTOCOL_VERSION;
+    private static void checkProtocolVersion(int version) {
         if (version != Release.PROTOCOL_VERSION) {
             throw JsonInput.createFailure(Release.describeMismatch(version));
         }

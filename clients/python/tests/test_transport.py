@@ -2,12 +2,15 @@
 
 import contextlib
 import json
+import os
 import pickle
+import signal
 import socket
 import threading
 import time
 import unittest
 import unittest.mock
+import warnings
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from tidemark import Client, TidemarkError
@@ -24,6 +27,10 @@ def format_error(status, code):
 def format_deadline_refusal(latest_ts):
     error = {"code": "commit_deadline_passed", "message": f"latest timestamp {latest_ts}", "retryable": False}
     return 410, json.dumps({"error": error})
+
+
+def format_page(next_cursor, *ids):
+    return 200, json.dumps({"snapshot_ts": 1, "next_cursor": next_cursor, "hits": [{"id": id} for id in ids]})
 
 
 class ScriptedHandler(BaseHTTPRequestHandler):
@@ -45,6 +52,8 @@ class ScriptedHandler(BaseHTTPRequestHandler):
             self.server.requests.append(request)
             self.server.connections.append(self.connection)
             status, body = self.server.replies.pop(0)
+        if status == 503:
+            time.sleep(self.server.refusal_delay_seconds)
         self.close_connection = status == 0
         if status != 0:
             self.send_response_only(status)
@@ -64,6 +73,9 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     def do_DELETE(self):
         self.do_POST()
 
+    def do_GET(self):
+        self.do_POST()
+
     def do_PUT(self):
         self.do_POST()
 
@@ -76,7 +88,7 @@ class TransportTest(unittest.TestCase):
     def start_server(self, *, is_stopping):
         server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler))
         server.requests, server.replies, server.connections, server.is_stopping = [], [], [], is_stopping
-        server.timestamps, server.paths = [1], []
+        server.timestamps, server.paths, server.refusal_delay_seconds = [1], [], 0
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         self.addCleanup(server.shutdown)
         return server, f"http://127.0.0.1:{server.server_port}"
@@ -134,7 +146,7 @@ class TransportTest(unittest.TestCase):
             (lambda: self.client.replace_collection("c", "d"), lambda: self.client.write("c", deletes=["a"])),
             (lambda: self.client.replace_collection("c", "d"), lambda: self.client.create_collection("d")),
         ]:
-            self.server.replies += [CONNECTION_CLOSED, COMMITTED]
+            self.server.replies += [CONNECTION_CLOSED, (200, '{"commit_ts": 7, "partitions": 1}')]
             with self.assertRaises(TidemarkError) as caught:
                 send_unanswered()
             deadline_ts = caught.exception.commit_deadline_ts
@@ -161,7 +173,10 @@ class TransportTest(unittest.TestCase):
             (lambda: self.client.create_collection("c"), lambda: self.client.delete_collection("c")),
             (lambda: self.client.renew_pin("p"), lambda: self.client.release_pin("p")),
         ]:
-            self.server.replies += [CONNECTION_CLOSED, (200, "{}"), (200, '{"dropped_ts": 1}')]
+            self.server.replies += [
+                CONNECTION_CLOSED,
+                *[(200, '{"partitions": 1, "pin_id": "p", "dropped_ts": 1}')] * 2,
+            ]
             send_repeated()
             deadline_ts = int(self.server.paths[-2].partition("?commit_deadline_ts=")[2])
             self.server.timestamps[:] = [deadline_ts - 1, deadline_ts]
@@ -176,7 +191,7 @@ class TransportTest(unittest.TestCase):
 
     def test_reports_undone_write_once_and_then_reads_without_it(self):
         error = {"code": "snapshot_expired", "message": "min_ts 7", "retryable": False}
-        self.server.replies += [COMMITTED, (410, json.dumps({"error": error})), (200, "{}")]
+        self.server.replies += [COMMITTED, (410, json.dumps({"error": error})), (200, '{"snapshot_ts": 1}')]
         self.client.write("c")
         with self.assertRaisesRegex(TidemarkError, "min_ts 7"):
             self.client.search("c", "q")
@@ -209,14 +224,76 @@ class TransportTest(unittest.TestCase):
         self.assertEqual(self.client.write("c"), 7)
 
     def test_adds_min_ts_only_to_reads_that_choose_their_snapshot(self):
-        last_page = (200, '{"next_cursor": null}')
-        self.server.replies += [COMMITTED, (200, '{"next_cursor": "x"}'), CONNECTION_CLOSED, *[last_page] * 4]
+        last_page = format_page(None)
+        self.server.replies += [COMMITTED, format_page("x"), CONNECTION_CLOSED, *[last_page] * 4]
         self.client.write("c")
         self.assertEqual(len(list(self.client.iterate_pages("c", "q"))), 2)
         self.client.search("c", "q", snapshot_ts=3)
         self.client.get_documents("c", ["a"], min_ts=3)
         self.client.search("c", "q", min_ts=9)
         self.assertEqual([body.get("min_ts") for body in self.server.requests[1:]], [7, None, None, None, 7, 9])
+
+    def test_iterators_continue_after_an_error(self):
+        client = self.enterContext(Client(self.url, max_attempt_count=1))
+        for iterator in [client.iterate_pages("c", "q"), client.iterate_hits("c", "q"), client.scan_pages("c")]:
+            self.server.replies[:] = [format_page("x", "a"), format_error(503, "unavailable"), format_page(None, "b")]
+            next(iterator)
+            self.assertRaises(TidemarkError, next, iterator)
+            self.assertEqual(len(list(iterator)), 1)
+            self.assertEqual([request.get("cursor") for request in self.server.requests[-3:]], [None, "x", "x"])
+
+    def test_no_call_takes_the_json_of_a_proxy_for_success(self):
+        client = self.enterContext(Client(self.url, max_attempt_count=1))
+        for name, *arguments in [
+            *[(name, "c") for name in ["create_collection", "get_collection", "get_usage", "search", "start_purge"]],
+            ("get_documents", "c", ["a"]),
+            ("get_changes", "c", 5),
+            ("create_pin",),
+            ("renew_pin", "p"),
+            ("release_pin", "q"),
+            ("get_purge", 1),
+            ("get_status",),
+        ]:
+            self.server.replies[:] = [(200, '{"status": "maintenance"}')]
+            with self.subTest(name=name), self.assertRaisesRegex(TidemarkError, "without a valid Tidemark response"):
+                getattr(client, name)(*arguments)
+
+    def test_avoids_broker_that_refuses_slowly(self):
+        isolated_server, isolated_url = self.start_server(is_stopping=False)
+        isolated_server.refusal_delay_seconds = 1
+        isolated_server.replies += [format_error(503, "unavailable")] * 6
+        self.server.replies += [COMMITTED] * 6
+        with Client([self.url, isolated_url]) as client:
+            for _ in range(6):
+                client.write("c", commit_deadline_ts=9)
+        self.assertEqual(len(isolated_server.requests), 1)
+
+    def test_forked_child_writes_while_a_thread_of_its_parent_holds_a_lock(self):
+        is_locked, is_forked = threading.Event(), threading.Event()
+
+        class BlockingDeadlines(dict):
+            def items(self):
+                if threading.current_thread() is writer:
+                    is_locked.set()
+                    is_forked.wait()
+                return super().items()
+
+        self.client._writes._pending_deadlines = BlockingDeadlines()
+        self.server.replies += [COMMITTED] * 2
+        writer = threading.Thread(target=self.client.write, args=("c",), kwargs={"commit_deadline_ts": 9})
+        writer.start()
+        is_locked.wait()
+        with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
+            process_id = os.fork()
+        if process_id == 0:
+            try:
+                signal.alarm(20)
+                os._exit(self.client.write("c", commit_deadline_ts=9))
+            finally:
+                os._exit(1)
+        is_forked.set()
+        writer.join()
+        self.assertEqual(os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]), 7)
 
     def test_strips_the_line_break_of_a_key_file(self):
         self.server.replies.append(COMMITTED)

@@ -15,6 +15,8 @@ from tidemark.errors import CONNECTION_FAILED, NO_RESPONSE, TidemarkError
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
 _EXCLUSION_SECONDS = 5.0
+# Calls avoid a broker for this multiple of the time that it took to refuse one, which bounds the time lost to it.
+_UNAVAILABILITY_FACTOR = 10
 _LOOPBACK_HOST = re.compile(r"localhost|127(\.\d+){3}|::1")
 _Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
@@ -48,6 +50,7 @@ class BrokerEndpoint:
             self._headers["Authorization"] = f"Bearer {api_key}"
         self._idle_connections: deque[tuple[int, http.client.HTTPConnection]] = deque()
         self.excluded_until = 0.0
+        self.unavailable_until = 0.0
         self._stopping_until = 0.0
 
     def exchange_request(self, method: str, path: str, body: bytes | None, timeout_seconds: float) -> Response:
@@ -57,6 +60,7 @@ class BrokerEndpoint:
         except OSError as error:
             raise self._record_failure(CONNECTION_FAILED, f"cannot connect to {self.url}: {error}") from error
         is_reusable = False
+        start_time = time.monotonic()
         exchange = Exchange(connection, timeout_seconds)
         # A stopping broker answers every request whose body it has asked for, and any other can be repeated.
         is_stopping = time.monotonic() < self._stopping_until
@@ -64,10 +68,12 @@ class BrokerEndpoint:
             with exchange.send_request(method, path, body, self._headers, expects_continue=is_stopping) as reply:
                 delay = reply.getheader("Retry-After", "")
                 response = Response(reply.status, int(delay) if delay.isdecimal() else 0, reply.read())
-                is_reusable = not reply.will_close and not exchange.is_body_withheld
+                # The final response would follow an interim one, such as a proxy's 103.
+                is_reusable = reply.status >= 200 and not reply.will_close and not exchange.is_body_withheld
                 if reply.getheader("Tidemark-Stopping") is not None:
                     self._stopping_until = time.monotonic() + _EXCLUSION_SECONDS
             self.excluded_until = self._stopping_until
+            self._record_status(response.status, time.monotonic() - start_time)
             return response
         except (OSError, http.client.HTTPException) as error:
             if exchange.is_body_withheld:
@@ -83,6 +89,14 @@ class BrokerEndpoint:
     def close(self) -> None:
         while (connection := self._pop_idle_connection()) is not None:
             connection.close()
+
+    def _record_status(self, status: int, elapsed_seconds: float) -> None:
+        """A broker that is cut off from the cluster responds, but only with 503 or 504 at each request's timeout."""
+        if status == 200:
+            self.unavailable_until = 0.0
+        elif status in (503, 504):
+            end_time = time.monotonic() + _UNAVAILABILITY_FACTOR * elapsed_seconds
+            self.unavailable_until = max(self.unavailable_until, end_time)
 
     def _record_failure(self, code: str, message: str) -> TidemarkError:
         self.excluded_until = time.monotonic() + _EXCLUSION_SECONDS

@@ -34,14 +34,14 @@ class Transport:
         path: str | Callable[[], str],
         body: Body | None = None,
         *,
+        required_field: str,
         timeout_ms: int = 30_000,
         is_repeatable: bool = True,
-        required_field: str | None = None,
         failure_listener: Callable[[TidemarkError], None] | None = None,
     ) -> Any:
         """Unless `is_repeatable`, the request is sent again only if the previous attempt provably had no effect.
 
-        Returns the response, or the value of its `required_field`. `failure_listener` receives each attempt's error.
+        A response without `required_field` is a proxy's own. `failure_listener` receives each attempt's error.
         """
         timeout_seconds = max(timeout_ms, 0) / 1000 + _RESPONSE_MARGIN_SECONDS
         call_number = next(self._call_numbers)
@@ -69,7 +69,8 @@ class Transport:
 
     def _select_broker(self, rotation: int) -> BrokerEndpoint:
         now = time.monotonic()
-        candidates = [broker for broker in self._brokers if broker.excluded_until <= now] or self._brokers
+        responsive = [broker for broker in self._brokers if broker.excluded_until <= now]
+        candidates = [broker for broker in responsive if broker.unavailable_until <= now] or responsive or self._brokers
         return candidates[rotation % len(candidates)]
 
 
@@ -85,11 +86,11 @@ def _convert_value(value: Any) -> Any:
     raise TypeError(f"a request cannot hold a value of type {type(value).__name__}")
 
 
-def _parse_response(url: str, response: Response, required_field: str | None) -> Any:
+def _parse_response(url: str, response: Response, required_field: str) -> Any:
     try:
         body = json.loads(response.body)
-        if response.status == 200:
-            return body if required_field is None else body[required_field]
+        if response.status == 200 and isinstance(body, dict) and required_field in body:
+            return body
         error = body["error"]
         raise TidemarkError(
             response.status, error["code"], error["message"], error["retryable"], error.get("commit_deadline_ts")

@@ -4,11 +4,11 @@ import dataclasses
 import functools
 import itertools
 import re
-import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
+from tidemark._locks import ProcessLocks
 from tidemark._transport import Body, Transport
 from tidemark.errors import TidemarkError
 
@@ -68,7 +68,7 @@ class WriteSender:
         """The last timestamp received, and the monotonic time of its arrival."""
         self._pending_deadlines: dict[_Key, int] = {}
         """By path and id, the deadlines of the writes with an unknown outcome, until the cluster has passed them."""
-        self._lock = threading.Lock()
+        self._locks = ProcessLocks()
 
     def commit_write(self, collection_path: str, body: Mapping[str, Any], commit_deadline_ts: int | None) -> int:
         """Returns `commit_ts`. The caller orders later writes itself if it sets `commit_deadline_ts`."""
@@ -86,7 +86,9 @@ class WriteSender:
         )
         if commit_deadline_ts is not None:
             try:
-                return self._record_timestamp(send_write({**body, "commit_deadline_ts": commit_deadline_ts}))
+                return self._record_timestamp(
+                    send_write({**body, "commit_deadline_ts": commit_deadline_ts})["commit_ts"]
+                )
             except TidemarkError as error:
                 if not error.is_outcome_unknown or error.commit_deadline_ts is not None:
                     raise
@@ -100,8 +102,8 @@ class WriteSender:
 
         self._refresh_sample(read_timestamp)
         window_ms = max(timeout_ms, _MIN_COMMIT_WINDOW_MS)
-        commit_ts = self._commit_with_estimated_deadline(send_attempts, window_ms, _iterate_keys(collection_path, body))
-        return self._record_timestamp(commit_ts)
+        response = self._commit_with_estimated_deadline(send_attempts, window_ms, _iterate_keys(collection_path, body))
+        return self._record_timestamp(response["commit_ts"])
 
     def commit_collection_change(
         self, method: str, path: str, body: Body | None, collection_paths: Sequence[str], timestamp_field: str
@@ -109,34 +111,40 @@ class WriteSender:
         """Sends a drop or a replacement of the collections at `collection_paths`, and returns its timestamp."""
         timestamp_path = collection_paths[0] + _TIMESTAMP_SUFFIX
         read_timestamp = functools.partial(self._read_write_timestamp, timestamp_path, _COLLECTION_WINDOW_MS)
-        with self._lock:
+        with self._locks.get_lock():
             pending_keys = [key for key in self._pending_deadlines if key[0] in collection_paths]
         self._wait_for_pending_deadlines(pending_keys, read_timestamp, _COLLECTION_TIMEOUT_MS)
         self._refresh_sample(read_timestamp)
         keys = [(collection_path, _ALL_IDS) for collection_path in collection_paths]
-        return self._record_timestamp(self._commit_command(method, path, body, keys, timestamp_field))
+        response = self._commit_command(method, path, body, keys, timestamp_field, is_repeatable=False)
+        return self._record_timestamp(response[timestamp_field])
 
-    def commit_state(self, method: str, path: str, body: Body | None) -> Any:
+    def commit_state(self, method: str, path: str, body: Body | None, required_field: str) -> Any:
         """Sends a request that sets the state at `path`, and that has the same effect if it is repeated."""
         # With deadline 0 the request itself returns the timestamp, so that needs no other access.
         timestamp_path = path + "?commit_deadline_ts=0"
         read_timestamp = functools.partial(self._read_timestamp, method, timestamp_path, body, _COLLECTION_WINDOW_MS)
         self._wait_for_pending_deadlines([(path, None), (path, _ALL_IDS)], read_timestamp, _COLLECTION_TIMEOUT_MS)
         self._refresh_sample(read_timestamp)
-        return self._commit_command(method, path, body, [(path, None)], None)
+        return self._commit_command(method, path, body, [(path, None)], required_field, is_repeatable=True)
 
     def _commit_command(
-        self, method: str, path: str, body: Body | None, keys: Iterable[_Key], timestamp_field: str | None
+        self,
+        method: str,
+        path: str,
+        body: Body | None,
+        keys: Iterable[_Key],
+        required_field: str,
+        *,
+        is_repeatable: bool,
     ) -> Any:
-        """Returns `timestamp_field` of the response. A request without one is repeatable, and returns all of it."""
-
         def send_attempts(attempts: _Attempts) -> Any:
             return self._transport.execute_call(
                 method,
                 lambda: f"{path}?commit_deadline_ts={attempts.start_attempt()}",
                 body,
-                is_repeatable=timestamp_field is None,
-                required_field=timestamp_field,
+                is_repeatable=is_repeatable,
+                required_field=required_field,
                 failure_listener=attempts.record_failure,
             )
 
@@ -173,7 +181,7 @@ class WriteSender:
         finally:
             # Any other exception, such as KeyboardInterrupt, leaves the outcome of its attempt unknown too.
             if deadline_ts := max(attempts.unknown_through_ts, attempts.sent_deadline_ts):
-                with self._lock:
+                with self._locks.get_lock():
                     for key in keys:
                         self._pending_deadlines[key] = max(deadline_ts, self._pending_deadlines.get(key, 0))
 
@@ -199,7 +207,10 @@ class WriteSender:
     def _read_timestamp(self, method: str, path: str, body: Body | None, timeout_ms: int) -> int:
         """Returns a timestamp that the cluster has reached, from the refusal of a request with deadline 0."""
         try:
-            ts = self._transport.execute_call(method, path, body, timeout_ms=timeout_ms, required_field="commit_ts")
+            response = self._transport.execute_call(
+                method, path, body, timeout_ms=timeout_ms, required_field="commit_ts"
+            )
+            ts = response["commit_ts"]
         except TidemarkError as error:
             if error.is_outcome_unknown and error.retryable:
                 message = f"the write was not sent, because reading the cluster's timestamp failed with {error}"
@@ -209,7 +220,7 @@ class WriteSender:
 
     def _record_timestamp(self, ts: int) -> int:
         """Returns `ts`, which the cluster must have reached."""
-        with self._lock:
+        with self._locks.get_lock():
             self._sample = (ts, time.monotonic())
             self._pending_deadlines = {key: value for key, value in self._pending_deadlines.items() if value > ts}
         return ts

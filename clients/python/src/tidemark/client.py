@@ -1,8 +1,8 @@
 """The calls of the HTTP API."""
 
+import functools
 import os
 import ssl
-import threading
 from collections import OrderedDict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, Self, Unpack, cast
@@ -10,6 +10,8 @@ from urllib.parse import quote, urlencode
 
 from tidemark import models
 from tidemark._endpoint import BrokerEndpoint
+from tidemark._locks import ProcessLocks
+from tidemark._pages import HitIterator, PageIterator
 from tidemark._transport import Transport
 from tidemark._writes import WriteSender
 from tidemark.errors import TidemarkError
@@ -48,9 +50,9 @@ class Client:
         self._read_your_writes = read_your_writes
         # Collections share slots, which bounds memory. A collision only makes a read wait for a later write.
         self._commit_timestamps = [0] * _COMMIT_SLOT_COUNT
-        self._commit_lock = threading.Lock()
+        self._commit_locks = ProcessLocks()
         self._epoch_ids_by_ts: OrderedDict[int, str] = OrderedDict()
-        self._epoch_lock = threading.Lock()
+        self._epoch_locks = ProcessLocks()
 
     def __enter__(self) -> Self:
         return self
@@ -64,13 +66,19 @@ class Client:
 
     def create_collection(self, collection: str, **settings: Unpack[models.CollectionSettings]) -> None:
         """Succeeds if the collection exists with these settings."""
-        self._writes.commit_state("PUT", _format_path(collection), settings)
+        self._writes.commit_state("PUT", _format_path(collection), settings, "partitions")
 
     def get_collection(self, collection: str) -> models.CollectionInfo:
-        return cast(models.CollectionInfo, self._transport.execute_call("GET", _format_path(collection)))
+        return cast(
+            models.CollectionInfo,
+            self._transport.execute_call("GET", _format_path(collection), required_field="partitions"),
+        )
 
     def get_usage(self, collection: str) -> models.CollectionUsage:
-        return cast(models.CollectionUsage, self._transport.execute_call("GET", _format_path(collection) + "/usage"))
+        return cast(
+            models.CollectionUsage,
+            self._transport.execute_call("GET", _format_path(collection) + "/usage", required_field="search_count"),
+        )
 
     def delete_collection(self, collection: str) -> None:
         """Like a write, this is not repeated when its outcome is unknown."""
@@ -112,7 +120,7 @@ class Client:
     def _record_commit(self, collection: str, commit_ts: int) -> None:
         if self._read_your_writes:
             slot = hash(collection) % _COMMIT_SLOT_COUNT
-            with self._commit_lock:
+            with self._commit_locks.get_lock():
                 self._commit_timestamps[slot] = max(self._commit_timestamps[slot], commit_ts)
 
     def search(
@@ -131,8 +139,7 @@ class Client:
         self, collection: str, query: str | None = None, **options: Unpack[models.SearchOptions]
     ) -> Iterator[models.Hit]:
         """Yields the hits of all pages. `limit` is the page size."""
-        for page in self.iterate_pages(collection, query, **options):
-            yield from page["hits"]
+        return HitIterator(self.iterate_pages(collection, query, **options))
 
     def get_documents(
         self, collection: str, ids: Sequence[str], **options: Unpack[models.GetOptions]
@@ -150,9 +157,9 @@ class Client:
         epoch_id = epoch_id or self._epoch_ids_by_ts.get(after_ts)
         parameters = {"after_ts": after_ts, "limit": limit, **({"epoch_id": epoch_id} if epoch_id else {})}
         path = _format_path(collection, "/changes?" + urlencode(parameters))
-        page = cast(models.ChangesResponse, self._transport.execute_call("GET", path))
+        page = cast(models.ChangesResponse, self._transport.execute_call("GET", path, required_field="changes"))
         if "epoch_id" in page:
-            with self._epoch_lock:
+            with self._epoch_locks.get_lock():
                 self._epoch_ids_by_ts[page["through_ts"]] = page["epoch_id"]
                 if len(self._epoch_ids_by_ts) > _MAX_FEED_PAGE_COUNT:
                     self._epoch_ids_by_ts.popitem(last=False)
@@ -163,24 +170,32 @@ class Client:
     ) -> models.Pin:
         """`hold_changes` also keeps the later changes. A retry may leave a second pin, which ends with its TTL."""
         body = {"ttl_ms": ttl_ms, "snapshot_ts": snapshot_ts, "hold_changes": hold_changes}
-        return cast(models.Pin, self._transport.execute_call("POST", "/v1/pins", body))
+        return cast(models.Pin, self._transport.execute_call("POST", "/v1/pins", body, required_field="pin_id"))
 
     def renew_pin(self, pin_id: str, *, ttl_ms: int = _DEFAULT_PIN_TTL_MS) -> models.Pin:
         path = "/v1/pins/" + quote(pin_id, safe="")
-        return cast(models.Pin, self._writes.commit_state("PUT", path, {"ttl_ms": ttl_ms}))
+        return cast(models.Pin, self._writes.commit_state("PUT", path, {"ttl_ms": ttl_ms}, "pin_id"))
 
     def release_pin(self, pin_id: str) -> None:
-        self._writes.commit_state("DELETE", "/v1/pins/" + quote(pin_id, safe=""), None)
+        self._writes.commit_state("DELETE", "/v1/pins/" + quote(pin_id, safe=""), None, "pin_id")
 
     def start_purge(self, collection: str) -> models.Purge:
         """Starts to erase everything deleted from a live or dropped collection; poll it with `get_purge`."""
-        return cast(models.Purge, self._transport.execute_call("POST", "/v1/admin/purges", {"collection": collection}))
+        return cast(
+            models.Purge,
+            self._transport.execute_call(
+                "POST", "/v1/admin/purges", {"collection": collection}, required_field="purge_ts"
+            ),
+        )
 
     def get_purge(self, purge_ts: int) -> models.PurgeStatus:
-        return cast(models.PurgeStatus, self._transport.execute_call("GET", f"/v1/admin/purges/{purge_ts:d}"))
+        return cast(
+            models.PurgeStatus,
+            self._transport.execute_call("GET", f"/v1/admin/purges/{purge_ts:d}", required_field="purge_ts"),
+        )
 
     def get_status(self) -> dict[str, Any]:
-        return cast(dict[str, Any], self._transport.execute_call("GET", "/v1/status"))
+        return cast(dict[str, Any], self._transport.execute_call("GET", "/v1/status", required_field="watermark_ts"))
 
     def _execute_read(self, collection: str, suffix: str, fields: Mapping[str, Any]) -> Any:
         body = {name: value for name, value in fields.items() if value is not None}
@@ -190,22 +205,19 @@ class Client:
             body["min_ts"] = commit_ts
         timeout_ms = body.get("timeout_ms", _DEFAULT_READ_TIMEOUT_MS)
         try:
-            return self._transport.execute_call("POST", _format_path(collection, suffix), body, timeout_ms=timeout_ms)
+            return self._transport.execute_call(
+                "POST", _format_path(collection, suffix), body, required_field="snapshot_ts", timeout_ms=timeout_ms
+            )
         except TidemarkError as error:
             # If a restore has undone the commit, one read reports that, and later ones no longer ask for it.
             if error.code == "snapshot_expired" and error.message.startswith("min_ts "):
-                with self._commit_lock:
+                with self._commit_locks.get_lock():
                     if self._commit_timestamps[slot] == body.get("min_ts"):
                         self._commit_timestamps[slot] = 0
             raise
 
     def _follow_cursors(self, collection: str, suffix: str, fields: dict[str, Any]) -> Iterator[Any]:
-        while True:
-            page = self._execute_read(collection, suffix, fields)
-            fields["cursor"] = page["next_cursor"]
-            yield page
-            if fields["cursor"] is None:
-                return
+        return PageIterator(functools.partial(self._execute_read, collection, suffix), fields)
 
 
 def _format_path(collection: str, suffix: str = "") -> str:

@@ -76,6 +76,8 @@ final class ResponseStream extends OutputStream {
     /** Drops all bytes that are written, as a response to {@code HEAD} must. */
     void omitBody() {
         omitsBody = true;
+        // No body tells this response from a proxy's own.
+        addHeader("Tidemark-Broker", "true");
     }
 
     void closeConnectionAfterwards() {

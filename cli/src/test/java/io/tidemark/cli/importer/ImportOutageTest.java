@@ -115,6 +115,7 @@ class ImportOutageTest {
         HttpServer broker = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         broker.createContext("/", exchange -> {
             try (exchange) {
+                exchange.getResponseHeaders().add("Tidemark-Broker", "true");
                 exchange.sendResponseHeaders(exchange.getRequestMethod().equals("HEAD") ? 200 : 405, -1);
             }
         });
@@ -130,7 +131,7 @@ class ImportOutageTest {
     /** The one response body is valid as a collection and as a search result. */
     private static HttpServer startBroker(Consumer<String> requestListener) throws IOException {
         byte[] body = """
-                {"snapshot_ts": 1, "hits": []}
+                {"partitions": 1, "snapshot_ts": 1, "hits": []}
                 """.getBytes(UTF_8);
         HttpServer broker = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         broker.createContext("/", exchange -> {

@@ -1,10 +1,13 @@
 package io.tidemark.client;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,15 +32,22 @@ final class Attributes {
     }
 
     /**
-     * Widens integers to Long and floats to Double, and copies a collection or an array to an immutable list. Unsupported types pass through: the
-     * server refuses them by name.
+     * Widens integers to Long and floats to Double, and copies a collection or an array to an immutable list.
+     *
+     * @throws IllegalArgumentException for a value that JSON lacks, because Jackson would write NaN, a date or bytes as a string
      */
     static Object normalizeValue(Object value) {
-        if (value instanceof Integer number) {
-            return number.longValue();
+        if (value instanceof String || value instanceof Long || value instanceof Boolean) {
+            return value;
+        }
+        if (value instanceof Double number) {
+            if (!Double.isFinite(number)) {
+                throw new IllegalArgumentException("a number must be within the range of float64, but is " + number);
+            }
+            return number;
         }
         if (value instanceof Float number) {
-            return Double.valueOf(number.toString());
+            return normalizeValue(Double.valueOf(number.toString()));
         }
         if (value instanceof long[] elements) {
             return Arrays.stream(elements).boxed().toList();
@@ -51,12 +61,24 @@ final class Attributes {
         if (value instanceof Object[] elements) {
             return normalizeValue(Arrays.asList(elements));
         }
-        if (value instanceof AtomicInteger || value instanceof AtomicLong) {
+        if (value instanceof Integer
+                || value instanceof Short
+                || value instanceof Byte
+                || value instanceof AtomicInteger
+                || value instanceof AtomicLong) {
             return ((Number) value).longValue();
         }
         if (value instanceof AtomicBoolean flag) {
             return flag.get();
         }
-        return value instanceof CharSequence text ? text.toString() : value;
+        if (value instanceof CharSequence || value instanceof Character || value instanceof UUID) {
+            return value.toString();
+        }
+        if (value instanceof BigDecimal || value instanceof BigInteger || value instanceof Enum) {
+            return value;
+        }
+        throw new IllegalArgumentException(
+                "a value must be a string, a number, a boolean or a list of strings or of integers, but is "
+                        + (value == null ? "null" : "a " + value.getClass().getTypeName()));
     }
 }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class BrokerConnection implements AutoCloseable {
     private static final HttpRequestExecutor EXECUTOR = new HttpRequestExecutor();
 
+    /** @param status 0 for a response to HEAD that may be a proxy's own */
     @SuppressWarnings("ArrayRecordComponent") // The body is parsed once and never compared.
     record Response(int status, long retryAfterMs, byte[] body) {}
 
@@ -106,7 +107,11 @@ final class BrokerConnection implements AutoCloseable {
             }
             Header retryAfter = response.getFirstHeader("Retry-After");
             boolean hasDelay = retryAfter != null && retryAfter.getValue().matches("\\d{1,6}");
-            return new Response(response.getCode(), hasDelay ? Long.parseLong(retryAfter.getValue()) * 1000 : 0, body);
+            boolean isUnproven = request.getMethod().equals("HEAD") && !response.containsHeader("Tidemark-Broker");
+            return new Response(
+                    isUnproven ? 0 : response.getCode(),
+                    hasDelay ? Long.parseLong(retryAfter.getValue()) * 1000 : 0,
+                    body);
         }
     }
 

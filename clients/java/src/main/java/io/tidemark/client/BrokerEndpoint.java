@@ -20,6 +20,17 @@ final class BrokerEndpoint implements AutoCloseable {
 
     static final Duration MAX_SILENCE = Duration.ofMillis(100);
 
+    /** Calls avoid a broker for this multiple of the time that it took to refuse one, which bounds the time lost to it. */
+    private static final int UNAVAILABILITY_FACTOR = 10;
+
+    /** In the order in which calls prefer brokers. */
+    enum Health {
+        READY,
+        SILENT,
+        UNAVAILABLE,
+        DOWN
+    }
+
     private final URI uri;
     private final Deque<BrokerConnection> idleConnections = new ConcurrentLinkedDeque<>();
     private volatile boolean isClosed;
@@ -30,6 +41,7 @@ final class BrokerEndpoint implements AutoCloseable {
     private long silentSinceNanos;
     private long excludedUntilNanos = System.nanoTime() - SLOW_START_NANOS;
     private long stoppingUntilNanos = System.nanoTime();
+    private long unavailableUntilNanos = System.nanoTime();
 
     BrokerEndpoint(URI uri) {
         if (uri.getHost() == null
@@ -93,9 +105,26 @@ final class BrokerEndpoint implements AutoCloseable {
         return System.nanoTime() - stoppingUntilNanos < 0;
     }
 
-    /** Returns true if the broker is stopping, or its last request got no response. */
-    synchronized boolean isDown() {
-        return isFailing || isStopping();
+    /** A broker that is cut off from the cluster responds, but only with 503 or 504 at the end of each request's timeout. */
+    synchronized void recordStatus(int status, long elapsedNanos) {
+        long nowNanos = System.nanoTime();
+        long untilNanos = nowNanos + UNAVAILABILITY_FACTOR * elapsedNanos;
+        if (status == 200) {
+            unavailableUntilNanos = nowNanos;
+        } else if ((status == 503 || status == 504) && untilNanos - unavailableUntilNanos > 0) {
+            unavailableUntilNanos = untilNanos;
+        }
+    }
+
+    synchronized Health getHealth() {
+        boolean isExcluded = isExcluded();
+        if (isExcluded && (isFailing || isStopping())) {
+            return Health.DOWN;
+        }
+        if (System.nanoTime() - unavailableUntilNanos < 0) {
+            return Health.UNAVAILABLE;
+        }
+        return isExcluded ? Health.SILENT : Health.READY;
     }
 
     synchronized void endRequest(boolean hasResponse) {
@@ -112,7 +141,7 @@ final class BrokerEndpoint implements AutoCloseable {
      * A paused broker fails no request until its timeout, so silence excludes it too. After a failure it gets one
      * request at a time until it responds.
      */
-    synchronized boolean isExcluded() {
+    private boolean isExcluded() {
         long nowNanos = System.nanoTime();
         return nowNanos - excludedUntilNanos < 0
                 || (pendingCount > 0 && (isFailing || nowNanos - silentSinceNanos > MAX_SILENCE.toNanos()));

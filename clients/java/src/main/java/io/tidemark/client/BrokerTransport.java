@@ -3,6 +3,7 @@ package io.tidemark.client;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,6 +19,8 @@ import org.apache.hc.core5.http.ParseException;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 
 /** Sends JSON requests to the brokers in rotation, avoids brokers that did not respond, and retries when safe. */
@@ -30,8 +33,17 @@ final class BrokerTransport implements AutoCloseable {
     /** Closes connections at their deadline. A socket timeout would not bound a blocked send or a slow response. */
     private static final ScheduledThreadPoolExecutor DEADLINE_TIMER = createDeadlineTimer();
 
-    /** @param repeatable whether the request may be sent again after an attempt whose outcome is unknown */
-    record Call(String method, String path, @Nullable Object body, int timeoutMs, boolean repeatable) {}
+    /**
+     * @param repeatable whether the request may be sent again after an attempt whose outcome is unknown
+     * @param requiredField a field of a broker's successful response, which a proxy's own response lacks
+     */
+    record Call(
+            String method,
+            String path,
+            @Nullable Object body,
+            int timeoutMs,
+            boolean repeatable,
+            String requiredField) {}
 
     private final List<BrokerEndpoint> brokers;
     private final ClientOptions options;
@@ -117,11 +129,13 @@ final class BrokerTransport implements AutoCloseable {
         }
     }
 
-    /** A response to HEAD has no body. Success gets an empty JSON object, and an error is read with a GET. */
+    /** A response to HEAD has no body. Success gets the required field, and anything else is read with a GET. */
     private BrokerConnection.Response sendHeadCall(Call call) {
         return sendCall(call, new byte[0]).status() == 200
-                ? new BrokerConnection.Response(200, 0, new byte[] {'{', '}'})
-                : sendCall(new Call("GET", call.path(), null, call.timeoutMs(), true), new byte[0]);
+                ? new BrokerConnection.Response(
+                        200, 0, Json.MAPPER.writeValueAsBytes(Map.of(call.requiredField(), true)))
+                : sendCall(
+                        new Call("GET", call.path(), null, call.timeoutMs(), true, call.requiredField()), new byte[0]);
     }
 
     private BrokerConnection.Response sendCall(Call call, byte[] body) {
@@ -143,6 +157,7 @@ final class BrokerTransport implements AutoCloseable {
                         : nextBatchBrokerIndexes.getAndIncrement(
                                 Math.floorMod(call.timeoutMs(), BATCH_ROTATION_COUNT)));
         BrokerConnection.Response response = null;
+        long startNanos = System.nanoTime();
         broker.beginRequest();
         try {
             response = exchangeRequest(
@@ -155,6 +170,7 @@ final class BrokerTransport implements AutoCloseable {
                                 broker.recordResponseStart();
                                 reader.readContent(content);
                             });
+            broker.recordStatus(response.status(), System.nanoTime() - startNanos);
             return response;
         } finally {
             broker.endRequest(response != null);
@@ -240,26 +256,25 @@ final class BrokerTransport implements AutoCloseable {
         if (brokers.get(firstIndex).isWarmingUp()) {
             firstIndex = (firstIndex + 1) % brokers.size();
         }
-        BrokerEndpoint fallback = brokers.get(firstIndex);
-        for (int offset = 0; offset < brokers.size(); offset++) {
+        BrokerEndpoint best = brokers.get(firstIndex);
+        BrokerEndpoint.Health bestHealth = best.getHealth();
+        for (int offset = 1; offset < brokers.size() && bestHealth != BrokerEndpoint.Health.READY; offset++) {
             BrokerEndpoint broker = brokers.get((firstIndex + offset) % brokers.size());
-            if (!broker.isExcluded()) {
-                return broker;
-            }
-            if (fallback.isDown() && !broker.isDown()) {
-                fallback = broker;
+            BrokerEndpoint.Health health = broker.getHealth();
+            if (health.compareTo(bestHealth) < 0) {
+                best = broker;
+                bestHealth = health;
             }
         }
-        return fallback;
+        return best;
     }
 
     private static <T> T parseResponse(Call call, BrokerConnection.Response response, Class<T> responseType) {
         JacksonException parseFailure = null;
         try {
             if (response.status() == 200) {
-                T result = Json.MAPPER.readValue(response.body(), responseType);
-                if (result != null) {
-                    return result;
+                if (hasField(response.body(), call.requiredField())) {
+                    return Json.MAPPER.readValue(response.body(), responseType);
                 }
             } else {
                 JsonNode error = Json.MAPPER.readTree(response.body()).path("error");
@@ -279,6 +294,22 @@ final class BrokerTransport implements AutoCloseable {
                 ApiError.NO_RESPONSE,
                 call.path() + " returned status " + response.status() + " without a valid Tidemark response body",
                 parseFailure);
+    }
+
+    private static boolean hasField(byte[] body, String name) {
+        try (JsonParser parser = Json.MAPPER.createParser(body)) {
+            if (parser.nextToken() != JsonToken.START_OBJECT) {
+                return false;
+            }
+            for (String field = parser.nextName(); field != null; field = parser.nextName()) {
+                if (field.equals(name)) {
+                    return true;
+                }
+                parser.nextToken();
+                parser.skipChildren();
+            }
+            return false;
+        }
     }
 
     static TidemarkClientException createFailure(int status, String code, String message, @Nullable Throwable cause) {

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A document to upsert. An attribute value is a String, a Long, a Boolean or a List of strings.
+ * A document to upsert. An attribute value is a String, a Long, a finite Double, a Boolean, or a List of strings or of integers.
  *
  * @param version if not null, the upsert applies only if this exceeds the version recorded for the id
  * @param vector only in a collection with {@code vector_dimensions}

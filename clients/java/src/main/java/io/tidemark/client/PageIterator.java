@@ -2,6 +2,8 @@ package io.tidemark.client;
 
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +14,31 @@ final class PageIterator<P> implements Iterator<P> {
     private @Nullable String cursor;
     private boolean hasNext = true;
 
-    PageIterator(
+    private PageIterator(
             @Nullable String firstCursor,
             Function<@Nullable String, P> fetchPage,
             Function<P, @Nullable String> getNextCursor) {
         this.cursor = firstCursor;
         this.fetchPage = fetchPage;
         this.getNextCursor = getNextCursor;
+    }
+
+    /** The default spliterator of an {@link Iterable} is unordered, so a parallel stream would lose the order of the pages. */
+    static <P> Iterable<P> iteratePages(
+            @Nullable String firstCursor,
+            Function<@Nullable String, P> fetchPage,
+            Function<P, @Nullable String> getNextCursor) {
+        return new Iterable<>() {
+            @Override
+            public Iterator<P> iterator() {
+                return new PageIterator<>(firstCursor, fetchPage, getNextCursor);
+            }
+
+            @Override
+            public Spliterator<P> spliterator() {
+                return Spliterators.spliteratorUnknownSize(iterator(), Spliterator.ORDERED | Spliterator.NONNULL);
+            }
+        };
     }
 
     @Override

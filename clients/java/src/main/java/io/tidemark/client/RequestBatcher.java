@@ -28,6 +28,8 @@ final class RequestBatcher {
     private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final int MAX_CALL_COUNT = 256;
     private static final int MAX_BODY_BYTES = 16 << 10;
+    /** Of the bodies in one batch. With their headers, they stay below the common proxy limit of 1 MiB. */
+    private static final int MAX_BATCH_BYTES = 256 << 10;
     /** Responses share the connection, so a larger one would use up the timeout of those behind it. */
     private static final int MAX_RESPONSE_BYTES = 128 << 10;
 
@@ -84,7 +86,9 @@ final class RequestBatcher {
 
     private synchronized void addItem(Item item, int timeoutMs, long delayNanos) {
         List<Item> items = openBatches.get(timeoutMs);
-        if (items == null || items.size() == MAX_CALL_COUNT) {
+        if (items == null
+                || items.size() == MAX_CALL_COUNT
+                || countBytes(items) + item.body().length > MAX_BATCH_BYTES) {
             List<Item> newItems = new ArrayList<>();
             openBatches.put(timeoutMs, newItems);
             Thread.startVirtualThread(() -> {
@@ -97,6 +101,10 @@ final class RequestBatcher {
         items.add(item);
     }
 
+    private static int countBytes(List<Item> items) {
+        return items.stream().mapToInt(item -> item.body().length).sum();
+    }
+
     @SuppressWarnings("ReferenceEquality") // A full batch has already been replaced by a newer one.
     private synchronized void closeBatch(List<Item> items, int timeoutMs) {
         if (openBatches.get(timeoutMs) == items) {
@@ -107,7 +115,7 @@ final class RequestBatcher {
     private void sendBatch(List<Item> items, int timeoutMs) {
         try {
             Response refusal = sender.sendRequest(
-                    new Call("POST", "/v1/batch", null, timeoutMs, false),
+                    new Call("POST", "/v1/batch", null, timeoutMs, false, "index"),
                     encodeItems(items),
                     content -> readResponses(content, items));
             // Unless the broker refused the whole batch, every item is complete.

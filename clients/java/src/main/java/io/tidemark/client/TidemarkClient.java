@@ -71,18 +71,19 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** Creates a collection; succeeds if it exists with these settings. */
     public void createCollection(String collection, CollectionSettings settings) {
-        writes.commitState("PUT", formatPath(collection, ""), settings, JsonNode.class);
+        writes.commitState("PUT", formatPath(collection, ""), settings, "partitions", JsonNode.class);
     }
 
     public CollectionInfo getCollection(String collection) {
-        return executeRepeatable("GET", formatPath(collection, ""), null, CollectionInfo.class);
+        return executeRepeatable("GET", formatPath(collection, ""), null, "partitions", CollectionInfo.class);
     }
 
     /** Returns every collection that the key covers, by name. It needs no reader, so each count and snapshot is 0. */
     public Map<String, CollectionInfo> listCollections() {
         Map<String, CollectionInfo> collectionsByName = new LinkedHashMap<>();
         for (String after = ""; after != null; ) {
-            JsonNode page = executeRepeatable("GET", "/v1/collections?limit=1000&after=" + after, null, JsonNode.class);
+            JsonNode page = executeRepeatable(
+                    "GET", "/v1/collections?limit=1000&after=" + after, null, "collections", JsonNode.class);
             for (JsonNode collection : page.required("collections")) {
                 collectionsByName.put(
                         collection.required("name").stringValue(),
@@ -94,14 +95,14 @@ public final class TidemarkClient implements AutoCloseable {
     }
 
     public CollectionUsage getUsage(String collection) {
-        return executeRepeatable("GET", formatPath(collection, "/usage"), null, CollectionUsage.class);
+        return executeRepeatable("GET", formatPath(collection, "/usage"), null, "search_count", CollectionUsage.class);
     }
 
     /** Returns the usage of every collection that the key covers, by name. */
     public List<CollectionUsage> listUsage() {
         List<CollectionUsage> usages = new ArrayList<>();
         for (String after = ""; after != null; ) {
-            UsagePage page = executeRepeatable("GET", "/v1/usage?after=" + after, null, UsagePage.class);
+            UsagePage page = executeRepeatable("GET", "/v1/usage?after=" + after, null, "collections", UsagePage.class);
             usages.addAll(page.collections());
             after = page.nextAfter();
         }
@@ -165,7 +166,8 @@ public final class TidemarkClient implements AutoCloseable {
         ObjectNode body = Json.MAPPER.valueToTree(settings);
         body.put("ttl_ms", HiddenCollection.TTL.toMillis()).put("origin", origin);
         // A retry may leave a second, empty collection, which ends with its lease.
-        JsonNode created = executeRepeatable("POST", formatPath(collection, "/hidden"), body, JsonNode.class);
+        JsonNode created =
+                executeRepeatable("POST", formatPath(collection, "/hidden"), body, "partitions", JsonNode.class);
         return new HiddenCollection(this, collection, created.required("name").stringValue());
     }
 
@@ -174,6 +176,7 @@ public final class TidemarkClient implements AutoCloseable {
                 "POST",
                 formatPath(hiddenName, "/renew"),
                 Map.of("ttl_ms", HiddenCollection.TTL.toMillis()),
+                "partitions",
                 JsonNode.class);
     }
 
@@ -201,6 +204,15 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** Returns one page of hits. */
     public SearchResponse search(String collection, SearchRequest request) {
+        return executeSearch(collection, request, SearchResponse.class);
+    }
+
+    /** Returns the page as the broker sent it. A {@link Hit} does not tell an absent text from an empty one. */
+    public JsonNode searchJson(String collection, SearchRequest request) {
+        return executeSearch(collection, request, JsonNode.class);
+    }
+
+    private <T> T executeSearch(String collection, SearchRequest request, Class<T> responseType) {
         int timeoutMs = Objects.requireNonNullElse(request.timeoutMs(), DEFAULT_READ_TIMEOUT_MS);
         long minTs = raiseMinTs(collection, request.minTs(), request.snapshotTs(), request.cursor());
         Call call = new Call(
@@ -208,13 +220,14 @@ public final class TidemarkClient implements AutoCloseable {
                 formatPath(collection, "/search"),
                 minTs == 0 ? request : request.withMinTs(minTs),
                 timeoutMs,
-                true);
-        return executeRead(collection, minTs, call, SearchResponse.class);
+                true,
+                "snapshot_ts");
+        return executeRead(collection, minTs, call, responseType);
     }
 
     /** Returns the pages of a search, all at one snapshot. Each page is fetched when the iteration reaches it. */
     public Iterable<SearchResponse> searchPages(String collection, SearchRequest request) {
-        return () -> new PageIterator<>(
+        return PageIterator.iteratePages(
                 request.cursor(), cursor -> search(collection, request.withCursor(cursor)), SearchResponse::nextCursor);
     }
 
@@ -234,7 +247,8 @@ public final class TidemarkClient implements AutoCloseable {
                         formatPath(collection, "/get"),
                         minTs == 0 ? request : request.withMinTs(minTs),
                         Objects.requireNonNullElse(request.timeoutMs(), DEFAULT_READ_TIMEOUT_MS),
-                        true),
+                        true,
+                        "snapshot_ts"),
                 GetResponse.class);
     }
 
@@ -249,13 +263,14 @@ public final class TidemarkClient implements AutoCloseable {
                         formatPath(collection, "/scan"),
                         minTs == 0 ? request : request.withMinTs(minTs),
                         Objects.requireNonNullElse(request.timeoutMs(), DEFAULT_SCAN_TIMEOUT_MS),
-                        true),
+                        true,
+                        "snapshot_ts"),
                 ScanResponse.class);
     }
 
     /** Returns the pages of a scan, all at one snapshot. A scan that outlasts the snapshot retention needs a pin. */
     public Iterable<ScanResponse> scanPages(String collection, ScanRequest request) {
-        return () -> new PageIterator<>(
+        return PageIterator.iteratePages(
                 request.cursor(), cursor -> scan(collection, request.withCursor(cursor)), ScanResponse::nextCursor);
     }
 
@@ -298,14 +313,15 @@ public final class TidemarkClient implements AutoCloseable {
      */
     public ChangesResponse getChanges(String collection, long afterTs, @Nullable String epochId, int limit) {
         ChangesResponse page = executeRepeatable(
-                "GET", formatChangesPath(collection, afterTs, epochId, limit), null, ChangesResponse.class);
+                "GET", formatChangesPath(collection, afterTs, epochId, limit), null, "changes", ChangesResponse.class);
         feedEpochs.recordPage(page);
         return page;
     }
 
     /** Throws what {@link #getChanges} would throw for {@code afterTs}, without the download of a change. */
     public void checkChangesReadable(String collection, long afterTs) {
-        var _ = executeRepeatable("HEAD", formatChangesPath(collection, afterTs, null, 1), null, JsonNode.class);
+        var _ = executeRepeatable(
+                "HEAD", formatChangesPath(collection, afterTs, null, 1), null, "changes", JsonNode.class);
     }
 
     private String formatChangesPath(String collection, long afterTs, @Nullable String epochId, int limit) {
@@ -318,62 +334,69 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** Pins a snapshot that has every acknowledged write. A retry may leave a second pin, which ends with its TTL. */
     public Pin createPin(Duration ttl) {
-        return executeRepeatable("POST", "/v1/pins", new PinRequest(ttl.toMillis(), null, null), Pin.class);
+        return executeRepeatable("POST", "/v1/pins", new PinRequest(ttl.toMillis(), null, null), "pin_id", Pin.class);
     }
 
     /** Pins the snapshot at {@code snapshotTs}, which must still be retained. */
     public Pin createPin(Duration ttl, long snapshotTs) {
-        return executeRepeatable("POST", "/v1/pins", new PinRequest(ttl.toMillis(), snapshotTs, null), Pin.class);
+        return executeRepeatable(
+                "POST", "/v1/pins", new PinRequest(ttl.toMillis(), snapshotTs, null), "pin_id", Pin.class);
     }
 
     /** As {@link #createPin(Duration)}, but also keeps the changes after the snapshot, up to {@code max_pinned_log_mib}. */
     public Pin createPinHoldingChanges(Duration ttl) {
-        return executeRepeatable("POST", "/v1/pins", new PinRequest(ttl.toMillis(), null, true), Pin.class);
+        return executeRepeatable("POST", "/v1/pins", new PinRequest(ttl.toMillis(), null, true), "pin_id", Pin.class);
     }
 
     /** Pins the snapshot at {@code snapshotTs} and the changes after it, which must both still be retained. */
     public Pin createPinHoldingChanges(Duration ttl, long snapshotTs) {
-        return executeRepeatable("POST", "/v1/pins", new PinRequest(ttl.toMillis(), snapshotTs, true), Pin.class);
+        return executeRepeatable(
+                "POST", "/v1/pins", new PinRequest(ttl.toMillis(), snapshotTs, true), "pin_id", Pin.class);
     }
 
     /** Makes the pin expire {@code ttl} from now. */
     public Pin renewPin(String pinId, Duration ttl) {
         return writes.commitState(
-                "PUT", "/v1/pins/" + encodeSegment(pinId), new PinRequest(ttl.toMillis(), null, null), Pin.class);
+                "PUT",
+                "/v1/pins/" + encodeSegment(pinId),
+                new PinRequest(ttl.toMillis(), null, null),
+                "pin_id",
+                Pin.class);
     }
 
     public void releasePin(String pinId) {
-        writes.commitState("DELETE", "/v1/pins/" + encodeSegment(pinId), null, JsonNode.class);
+        writes.commitState("DELETE", "/v1/pins/" + encodeSegment(pinId), null, "pin_id", JsonNode.class);
     }
 
     public List<Pin> listPins() {
-        return executeRepeatable("GET", "/v1/pins", null, PinList.class).pins();
+        return executeRepeatable("GET", "/v1/pins", null, "pins", PinList.class).pins();
     }
 
     /** Starts to erase everything deleted from a live or dropped collection. A retry may start a second purge. */
     public Purge startPurge(String collection) {
-        return executeRepeatable("POST", "/v1/admin/purges", Map.of("collection", collection), Purge.class);
+        return executeRepeatable("POST", "/v1/admin/purges", Map.of("collection", collection), "purge_ts", Purge.class);
     }
 
     public PurgeStatus getPurge(long purgeTs) {
-        return executeRepeatable("GET", "/v1/admin/purges/" + purgeTs, null, PurgeStatus.class);
+        return executeRepeatable("GET", "/v1/admin/purges/" + purgeTs, null, "purge_ts", PurgeStatus.class);
     }
 
     /** Starts a flush of every partition through the returned timestamp, which follows all acknowledged writes. */
     public long requestFlush() {
-        return executeRepeatable("POST", "/v1/admin/flush", Map.of(), JsonNode.class)
+        return executeRepeatable("POST", "/v1/admin/flush", Map.of(), "flush_ts", JsonNode.class)
                 .required("flush_ts")
                 .asLong();
     }
 
     /** Records a finished backup for the cluster's status and metrics. */
     public void reportBackup(long snapshotTs) {
-        executeRepeatable("POST", "/v1/admin/backups", Map.of("snapshot_ts", snapshotTs), JsonNode.class);
+        executeRepeatable(
+                "POST", "/v1/admin/backups", Map.of("snapshot_ts", snapshotTs), "snapshot_ts", JsonNode.class);
     }
 
     /** Sends a request of the workers of {@code tidemark bulk-load}. Its format is not a stable interface. */
     public JsonNode updateLoad(JsonNode request) {
-        return executeRepeatable("POST", "/v1/admin/loads", request, JsonNode.class);
+        return executeRepeatable("POST", "/v1/admin/loads", request, "status", JsonNode.class);
     }
 
     /** Sends one step of {@code tidemark reindex}. Its format is not part of the API. */
@@ -384,32 +407,35 @@ public final class TidemarkClient implements AutoCloseable {
                         "/v1/admin/reindex",
                         Map.of("copy", copy, "after_ts", afterTs, "operation_count", operationCount),
                         REINDEX_STEP_TIMEOUT_MS,
-                        true),
+                        true,
+                        "through_ts"),
                 JsonNode.class);
     }
 
     /** Pauses or resumes flushes and merges. */
     public void setIndexingPaused(boolean paused) {
-        writes.commitState("POST", "/v1/admin/indexing", Map.of("paused", paused), JsonNode.class);
+        writes.commitState("POST", "/v1/admin/indexing", Map.of("paused", paused), "paused", JsonNode.class);
     }
 
     /** Starts moving a node's partitions to other nodes, or lets it take partitions again. */
     public void setNodeDraining(String node, boolean draining) {
-        writes.commitState("POST", "/v1/admin/drain", Map.of("node", node, "draining", draining), JsonNode.class);
+        writes.commitState(
+                "POST", "/v1/admin/drain", Map.of("node", node, "draining", draining), "draining", JsonNode.class);
     }
 
     /** Sets the readers that each partition has in each lane. Null keeps a lane's count. */
     public void setReplicaCounts(@Nullable Integer keywordCount, @Nullable Integer vectorCount) {
-        writes.commitState("POST", "/v1/admin/replicas", new ReplicaCounts(keywordCount, vectorCount), JsonNode.class);
+        writes.commitState(
+                "POST", "/v1/admin/replicas", new ReplicaCounts(keywordCount, vectorCount), "keyword", JsonNode.class);
     }
 
     public void setLogShardCount(int shardCount) {
-        writes.commitState("POST", "/v1/admin/log-shards", Map.of("count", shardCount), JsonNode.class);
+        writes.commitState("POST", "/v1/admin/log-shards", Map.of("count", shardCount), "count", JsonNode.class);
     }
 
     /** Raises the cluster's partition count. Existing collections keep their partitions. */
     public void setPartitionCount(int partitionCount) {
-        writes.commitState("POST", "/v1/admin/partitions", Map.of("count", partitionCount), JsonNode.class);
+        writes.commitState("POST", "/v1/admin/partitions", Map.of("count", partitionCount), "count", JsonNode.class);
     }
 
     /**
@@ -422,6 +448,7 @@ public final class TidemarkClient implements AutoCloseable {
                         "POST",
                         "/v1/admin/replace-member",
                         Map.of("old", oldAddress, "new", newAddress),
+                        "pending_groups",
                         JsonNode.class)
                 .required("pending_groups")
                 .valueStream()
@@ -430,7 +457,7 @@ public final class TidemarkClient implements AutoCloseable {
     }
 
     public List<SegmentLoss> listLosses() {
-        return executeRepeatable("GET", "/v1/admin/losses", null, SegmentLoss.Listing.class)
+        return executeRepeatable("GET", "/v1/admin/losses", null, "losses", SegmentLoss.Listing.class)
                 .losses();
     }
 
@@ -440,16 +467,25 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** Returns the whole status document, including the diagnostic fields that {@link ClusterStatus} omits. */
     public JsonNode getStatusJson() {
-        return executeRepeatable("GET", "/v1/status", null, JsonNode.class);
+        return executeRepeatable("GET", "/v1/status", null, "watermark_ts", JsonNode.class);
     }
 
     /** Throws unless the broker can answer searches. */
     void checkReady() {
-        executeRepeatable("GET", "/readyz", null, JsonNode.class);
+        JsonNode status = executeRepeatable("GET", "/readyz", null, "status", JsonNode.class)
+                .get("status");
+        if (!status.asString("").equals("ready")) {
+            throw BrokerTransport.createFailure(
+                    200,
+                    ApiError.NO_RESPONSE,
+                    "/readyz returned the status " + status + ", which no broker sends",
+                    null);
+        }
     }
 
-    private <T> T executeRepeatable(String method, String path, @Nullable Object body, Class<T> responseType) {
-        return transport.executeCall(new Call(method, path, body, OTHER_TIMEOUT_MS, true), responseType);
+    private <T> T executeRepeatable(
+            String method, String path, @Nullable Object body, String requiredField, Class<T> responseType) {
+        return transport.executeCall(new Call(method, path, body, OTHER_TIMEOUT_MS, true, requiredField), responseType);
     }
 
     private static String formatPath(String collection, String suffix) {

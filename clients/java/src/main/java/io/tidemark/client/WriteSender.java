@@ -105,14 +105,19 @@ final class WriteSender {
         }
         Attempts attempts = new Attempts(
                 deadlineTs -> new Call(
-                        method, path + "?commit_deadline_ts=" + deadlineTs, body, COLLECTION_TIMEOUT_MS, false),
+                        method,
+                        path + "?commit_deadline_ts=" + deadlineTs,
+                        body,
+                        COLLECTION_TIMEOUT_MS,
+                        false,
+                        "partitions"),
                 DEFAULT_TIMEOUT_MS,
                 () -> collectionPaths.stream().map(collectionPath -> new DocumentKey(collectionPath, ALL_IDS)));
         return recordTimestamp(attempts.commitRequest(CommitResponse.class).commitTs());
     }
 
     /** Sends a request that sets the state at {@code path}, and that has the same effect if it is repeated. */
-    <T> T commitState(String method, String path, @Nullable Object body, Class<T> responseType) {
+    <T> T commitState(String method, String path, @Nullable Object body, String requiredField, Class<T> responseType) {
         DocumentKey key = new DocumentKey(path, null);
         // With deadline 0 the request itself returns the timestamp, so that needs no other access.
         LongFunction<Call> callFactory = deadlineTs -> new Call(
@@ -120,7 +125,8 @@ final class WriteSender {
                 path + "?commit_deadline_ts=" + deadlineTs,
                 body,
                 deadlineTs == 0 ? DEFAULT_TIMEOUT_MS : COLLECTION_TIMEOUT_MS,
-                true);
+                true,
+                requiredField);
         waitForPendingDeadlines(
                 Stream.of(key, new DocumentKey(path, ALL_IDS)), callFactory.apply(0), COLLECTION_TIMEOUT_MS);
         if (clock.needsSample()) {
@@ -236,7 +242,8 @@ final class WriteSender {
 
     /** An empty write with deadline 0 commits nothing, and needs no reader and no other access than the write itself. */
     private static Call createTimestampCall(String path, int timeoutMs) {
-        return new Call("POST", path, Map.of("commit_deadline_ts", 0, "timeout_ms", timeoutMs), timeoutMs, true);
+        return new Call(
+                "POST", path, Map.of("commit_deadline_ts", 0, "timeout_ms", timeoutMs), timeoutMs, true, "commit_ts");
     }
 
     /** Returns a timestamp that the cluster has reached, from the refusal of {@code call}, whose deadline is 0. */
@@ -313,9 +320,9 @@ final class WriteSender {
             }
             byte[] compactBody = Json.MAPPER.writeValueAsBytes(operations);
             if (compactBody.length <= MAX_REQUEST_BYTES) {
-                return new Call("POST", path + query, compactBody, timeoutMs, false);
+                return new Call("POST", path + query, compactBody, timeoutMs, false, "commit_ts");
             }
         }
-        return new Call("POST", target, body, timeoutMs, false);
+        return new Call("POST", target, body, timeoutMs, false, "commit_ts");
     }
 }

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RequestBatcherTest {
-    private static final Call WRITE = new Call("POST", "/v1/collections/c/write", null, 5000, false);
+    private static final Call WRITE = new Call("POST", "/v1/collections/c/write", null, 5000, false, "commit_ts");
 
     /** The broker echoes each body, in reverse order, and {@code corruption} then alters its response. */
     private static RequestBatcher createEchoBatcher(UnaryOperator<String> corruption) {
@@ -77,7 +77,7 @@ class RequestBatcherTest {
         });
 
         assertThat(batcher.exchangeRequest(
-                        new Call("POST", "/v1/collections/c/get", null, 5000, true), new byte[1], 100))
+                        new Call("POST", "/v1/collections/c/get", null, 5000, true, "snapshot_ts"), new byte[1], 100))
                 .isSameAs(largeResponse);
         assertThat(batcher.exchangeRequest(WRITE, new byte[1], 100).status()).isEqualTo(413);
     }
@@ -88,5 +88,20 @@ class RequestBatcherTest {
 
         assertThat(new RequestBatcher((call, body, reader) -> refusal).exchangeRequest(WRITE, new byte[1], 100))
                 .isSameAs(refusal);
+    }
+
+    @Test
+    void batchStaysBelowOneMebibyte() {
+        RequestBatcher batcher = new RequestBatcher(
+                (call, body, reader) -> new Response(body.length < 1 << 20 ? 401 : 413, 0, new byte[0]));
+        byte[] body = new byte[16 << 10];
+
+        List<CompletableFuture<Response>> responses = IntStream.range(0, 2000)
+                .mapToObj(_ -> CompletableFuture.supplyAsync(
+                        () -> batcher.exchangeRequest(WRITE, body, 1000), Thread::startVirtualThread))
+                .toList();
+
+        assertThat(responses.stream().map(response -> response.join().status()).distinct())
+                .containsExactly(401);
     }
 }

@@ -2,12 +2,15 @@ package io.tidemark.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -48,5 +51,21 @@ class RequestValuesTest {
 
         assertThat(Json.MAPPER.readValue(json.getBytes(UTF_8), Document.class)).isEqualTo(document);
         assertThat(Json.MAPPER.readValue(json, Document.class)).isEqualTo(document);
+    }
+
+    @Test
+    void refusesValuesThatJsonLacks() {
+        for (Object value : List.of(
+                Double.NaN,
+                Float.NEGATIVE_INFINITY,
+                new byte[1],
+                Instant.EPOCH,
+                Optional.empty(),
+                List.of(Double.NaN))) {
+            assertThatIllegalArgumentException().isThrownBy(() -> new Document("a", "", Map.of("n", value)));
+            assertThatIllegalArgumentException().isThrownBy(() -> new Patch("a", Map.of("n", value)));
+            assertThatIllegalArgumentException().isThrownBy(() -> new Filter.In("n", List.of(value)));
+            assertThatIllegalArgumentException().isThrownBy(() -> new Filter.Range("n", null, null, value, null));
+        }
     }
 }

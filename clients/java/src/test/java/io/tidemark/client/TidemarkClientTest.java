@@ -18,9 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Spliterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,8 @@ import org.junit.jupiter.api.Test;
 class TidemarkClientTest {
     private static final WriteRequest WRITE =
             WriteRequest.ofUpserts(List.of(new Document("a", "text", Map.of("sizeBytes", 1))));
+
+    private static final Reply PROXY_REPLY = new Reply(200, "{\"status\": \"maintenance\"}");
 
     /** Status 0 closes the connection without a response. */
     private record Reply(int status, String body) {}
@@ -61,6 +66,9 @@ class TidemarkClientTest {
                 }
                 requestMethods.add(exchange.getRequestMethod());
                 if (exchange.getRequestMethod().equals("HEAD")) {
+                    if (!reply.equals(PROXY_REPLY)) {
+                        exchange.getResponseHeaders().add("Tidemark-Broker", "true");
+                    }
                     exchange.sendResponseHeaders(reply.status(), -1);
                 } else if (reply.status() != 0) {
                     exchange.sendResponseHeaders(reply.status(), 0);
@@ -80,6 +88,71 @@ class TidemarkClientTest {
     }
 
     @Test
+    void noCallTakesTheJsonOfAProxyForSuccess() {
+        try (TidemarkClient proxied =
+                new TidemarkClient(List.of(broker), ClientOptions.DEFAULT.withMaxAttemptCount(1))) {
+            for (Runnable call : List.<Runnable>of(
+                    () -> proxied.createCollection("c"),
+                    () -> proxied.getCollection("c"),
+                    () -> proxied.search("c", SearchRequest.of("refund")),
+                    () -> proxied.scan("c", ScanRequest.DEFAULT),
+                    () -> proxied.getDocuments("c", GetRequest.of(List.of("a"))),
+                    () -> proxied.getChanges("c", 5, 1),
+                    () -> proxied.checkChangesReadable("c", 5),
+                    () -> proxied.releasePin("p"),
+                    () -> proxied.startPurge("c"),
+                    () -> proxied.setNodeDraining("n", true),
+                    proxied::getStatus,
+                    proxied::checkReady)) {
+                replies.addAll(List.of(PROXY_REPLY, PROXY_REPLY));
+                assertThatThrownBy(call::run)
+                        .isInstanceOfSatisfying(
+                                TidemarkClientException.class,
+                                failure -> assertThat(failure.getCode()).isEqualTo(ApiError.NO_RESPONSE));
+            }
+        }
+    }
+
+    @Test
+    void streamsOfPagesAndHitsAreOrdered() {
+        SearchRequest request = SearchRequest.of("refund");
+
+        assertThat(List.of(
+                        client.streamHits("c", request).spliterator(),
+                        client.searchPages("c", request).spliterator(),
+                        client.scanPages("c", ScanRequest.DEFAULT).spliterator()))
+                .allMatch(spliterator -> spliterator.hasCharacteristics(Spliterator.ORDERED));
+    }
+
+    @Test
+    void avoidsABrokerThatRefusesSlowly() throws IOException {
+        AtomicInteger refusalCount = new AtomicInteger();
+        HttpServer isolated = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        isolated.createContext("/", exchange -> {
+            try (exchange) {
+                refusalCount.incrementAndGet();
+                LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+                exchange.sendResponseHeaders(503, 0);
+                exchange.getResponseBody()
+                        .write("{\"error\": {\"code\": \"unavailable\", \"message\": \"\", \"retryable\": true}}"
+                                .getBytes(StandardCharsets.UTF_8));
+            }
+        });
+        isolated.start();
+        try (TidemarkClient twoBrokerClient = new TidemarkClient(
+                List.of(URI.create("http://localhost:" + isolated.getAddress().getPort()), broker))) {
+            for (int index = 0; index < 4; index++) {
+                replies.add(new Reply(200, "{\"commit_ts\": 7}"));
+                twoBrokerClient.write("c", WRITE.withCommitDeadlineTs(9L));
+            }
+        } finally {
+            isolated.stop(0);
+        }
+
+        assertThat(refusalCount).hasValue(1);
+    }
+
+    @Test
     void checksChangesWithHeadAndReadsOnlyAnErrorWithGet() {
         Reply refusal = new Reply(
                 410, "{\"error\": {\"code\": \"snapshot_expired\", \"message\": \"a loss\", \"retryable\": false}}");
@@ -93,7 +166,8 @@ class TidemarkClientTest {
 
     @Test
     void aLaterCallWaitsForTheUnansweredAttemptOfARepeatedOne() {
-        String pin = "{\"pin_id\": \"p\", \"snapshot_ts\": 1, \"expires_ts\": 2, \"dropped_ts\": 1}";
+        String pin = "{\"partitions\": 1, \"paused\": true, \"draining\": true, \"keyword\": 1,"
+                + " \"pin_id\": \"p\", \"snapshot_ts\": 1, \"expires_ts\": 2, \"dropped_ts\": 1}";
         Map<Runnable, Runnable> laterCallsByRepeatedCall = Map.of(
                 () -> client.createCollection("c"), () -> client.deleteCollection("c"),
                 () -> client.renewPin("p", Duration.ofHours(1)), () -> client.releasePin("p"),
@@ -356,7 +430,7 @@ class TidemarkClientTest {
     }
 
     private long getSentMinTs(Runnable read) {
-        replies.add(new Reply(200, "{}"));
+        replies.add(new Reply(200, "{\"snapshot_ts\": 7}"));
         read.run();
         return Json.MAPPER.readTree(requestBodies.getLast()).path("min_ts").asLong(0);
     }

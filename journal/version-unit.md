@@ -18,4 +18,6 @@ the unit. In a collection with `milliseconds`, it refuses a dated delete at the 
 **Cost.** A program that writes millisecond versions into a collection that `import` has created with dates must pass `--version-unit milliseconds`.
 In a collection with `milliseconds`, a source that marks a row as deleted and keeps its date cannot be imported unchanged.
 
+**Later.** `import` now defaults to `milliseconds`, because [two defaults lost writes](bugs/n11-import-unit-skips-later-writes.md).
+
 **Tests.** `VersionedImportTest`: all 300 shuffled trials must now succeed, where the earlier test allowed half of them to be refused. `ClientCommandsTest`.

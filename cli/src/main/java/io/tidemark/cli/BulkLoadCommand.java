@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
 import com.google.common.io.Closer;
 import io.tidemark.api.proto.LoadStatus;
 import io.tidemark.cli.bulk.BulkLoader;
@@ -9,7 +10,9 @@ import io.tidemark.cli.bulk.LoadRequest;
 import io.tidemark.cli.bulk.LoaderOptions;
 import io.tidemark.cli.importer.ImportInput;
 import io.tidemark.cli.importer.InputOptions;
+import io.tidemark.cli.importer.ReplacedSettings;
 import io.tidemark.client.BrokerOptions;
+import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,7 +21,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +46,10 @@ public final class BulkLoadCommand implements Callable<Integer> {
     @Option(names = "--collection", paramLabel = "NAME", required = true, description = "The collection to create.")
     private String collection = "";
 
-    @Option(names = "--replace", description = "Replaces an existing collection, which serves until that moment.")
+    @Option(
+            names = "--replace",
+            description =
+                    "Replaces an existing collection, which serves until that moment, and keeps its other settings.")
     private boolean replaces;
 
     @Mixin
@@ -84,14 +92,14 @@ public final class BulkLoadCommand implements Callable<Integer> {
                     .toList();
             FileInput input = new FileInput(
                     inputs, inputOptions.createReader(inputs), inputOptions.createImportOptions(collection, null));
+            Supplier<Optional<ReplacedSettings>> predecessor = Suppliers.memoize(this::findPredecessor);
+            CollectionSettings settings = input.readSettings(predecessor);
+            predecessor
+                    .get()
+                    .ifPresent(replaced -> replaced.describeChanges(settings)
+                            .forEach(spec.commandLine().getErr()::println));
             LoadRequest request = new LoadRequest(
-                    collection,
-                    input.readSettings(),
-                    replaces,
-                    null,
-                    workerCount == 1 ? null : loadId,
-                    index,
-                    workerCount);
+                    collection, settings, replaces, null, workerCount == 1 ? null : loadId, index, workerCount);
             // Reports a wrong URL at once.
             try (TidemarkClient client = brokers.createInteractiveClient()) {
                 var _ = client.getStatusJson();
@@ -103,6 +111,17 @@ public final class BulkLoadCommand implements Callable<Integer> {
             }
         }
         return 0;
+    }
+
+    /** A listing needs no reader, so a collection with a lost segment can be replaced too. */
+    private Optional<ReplacedSettings> findPredecessor() {
+        if (!replaces) {
+            return Optional.empty();
+        }
+        try (TidemarkClient client = brokers.createInteractiveClient()) {
+            return Optional.ofNullable(client.listCollections().get(collection))
+                    .map(info -> new ReplacedSettings(info.toSettings()));
+        }
     }
 
     private int checkWorkerIndex() {

@@ -170,6 +170,7 @@ public final class ImportCommand implements Callable<Integer> {
             throws IOException {
         PrintWriter errors = spec.commandLine().getErr();
         try (ProgressReporter _ = new ProgressReporter(errors, counts::getRowCount)) {
+            reader.checkOptionsFitRows(inputs);
             try {
                 for (ImportInput input : inputs) {
                     reader.readOperations(input, target);
@@ -181,8 +182,12 @@ public final class ImportCommand implements Callable<Integer> {
         } catch (ImportException failure) {
             errors.printf(
                     Locale.ROOT,
-                    "Stopped after %,d documents. It is safe to repeat the import.%n",
-                    counts.summarizeRows().documentCount());
+                    "Stopped after %,d documents. It is safe to repeat the import%s.%n",
+                    counts.summarizeRows().documentCount(),
+                    reader.hasVersions() && writer.getLastCommitTs() != 0
+                            ? " with the same options. Only a higher version replaces a stored row, so to apply other"
+                                    + " options to these rows, import them into a new collection"
+                            : "");
             throw failure;
         }
     }

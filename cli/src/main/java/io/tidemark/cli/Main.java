@@ -8,6 +8,7 @@ import io.tidemark.server.ExcludeMemberCommand;
 import io.tidemark.server.NodeCommand;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.util.List;
@@ -76,6 +77,8 @@ public final class Main {
         return commandLine
                 // A query may start with '@'.
                 .setExpandAtFiles(false)
+                // The word -hardware would otherwise be -h.
+                .setPosixClusteredShortOptionsAllowed(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionStrategy(Main::runCommand)
                 .setExecutionExceptionHandler(Main::reportFailure);
@@ -83,13 +86,28 @@ public final class Main {
 
     /** A PrintWriter and System.out only record a failed write, such as one to a full disk. */
     private static int runCommand(CommandLine.ParseResult parseResult) {
-        int exitStatus = new CommandLine.RunLast().execute(parseResult);
         CommandLine command = parseResult.asCommandLineList().getLast();
+        checkDecoding(command, parseResult.originalArgs());
+        command.setErr(new PrintWriter(new ControlEscapingWriter(command.getErr()), true));
+        int exitStatus = new CommandLine.RunLast().execute(parseResult);
         if (command.getOut().checkError() || System.out.checkError()) {
             command.getErr().println("error: cannot write to standard output");
             return Math.max(exitStatus, 1);
         }
         return exitStatus;
+    }
+
+    /** The JVM replaces each byte that is invalid in the locale's encoding with U+FFFD. */
+    private static void checkDecoding(CommandLine command, List<String> arguments) {
+        for (int index = 0; index < arguments.size(); index++) {
+            if (arguments.get(index).contains("\uFFFD")) {
+                throw new CommandLine.ParameterException(
+                        command,
+                        "Argument " + (index + 1) + " is not valid text in the locale's encoding, "
+                                + System.getProperty("sun.jnu.encoding")
+                                + "; pass UTF-8 with LC_ALL=C.UTF-8, or use escapes such as \\u00fc in JSON");
+            }
+        }
     }
 
     private static int reportFailure(Exception failure, CommandLine commandLine, CommandLine.ParseResult parseResult) {

@@ -2,7 +2,6 @@ package io.tidemark.cli;
 
 import io.tidemark.api.Limits;
 import io.tidemark.client.BrokerOptions;
-import io.tidemark.client.Hit;
 import io.tidemark.client.Json;
 import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
@@ -28,7 +27,6 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** {@code tidemark search}. */
 @Command(name = "search", description = "Searches a collection and prints one page of hits.", sortOptions = false)
@@ -94,7 +92,7 @@ public final class SearchCommand implements Callable<Integer> {
     public Integer call() {
         SearchRequest request = createRequest();
         try (TidemarkClient client = brokers.createInteractiveClient()) {
-            printResponse(request, client.search(collection, request));
+            printResponse(client.searchJson(collection, request));
         }
         return 0;
     }
@@ -148,22 +146,12 @@ public final class SearchCommand implements Callable<Integer> {
         }
     }
 
-    /** A {@link Hit} has an empty text and no attributes in place of those that {@code fields} omits. */
-    private static JsonNode convertResponse(SearchResponse response, @Nullable List<String> fields) {
-        JsonNode json = Json.MAPPER.valueToTree(response);
-        for (String name : List.of("text", "attributes")) {
-            if (fields != null && fields.stream().noneMatch(field -> field.startsWith(name))) {
-                json.get("hits").forEach(hit -> ((ObjectNode) hit).remove(name));
-            }
-        }
-        return json;
-    }
-
-    private void printResponse(SearchRequest request, SearchResponse response) {
+    private void printResponse(JsonNode json) {
+        SearchResponse response = Json.MAPPER.treeToValue(json, SearchResponse.class);
         PrintWriter output = spec.commandLine().getOut();
         TerminalOutput.printUnknownFields(spec.commandLine().getErr(), response.unknownFields());
         if (isJson) {
-            TerminalOutput.printJson(output, convertResponse(response, request.fields()));
+            TerminalOutput.printJson(output, json);
             return;
         }
         TerminalOutput.printCorrections(output, response.corrections());

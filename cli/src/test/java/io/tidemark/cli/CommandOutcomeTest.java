@@ -127,4 +127,41 @@ class CommandOutcomeTest {
                 .isZero();
         assertThat(lastRequestBody).contains("{\"field\":\"a\",\"gte\":1}");
     }
+
+    @Test
+    void deleteRefusesAFilterThatWouldNotArriveUnchanged() {
+        assertThat(runCommand("delete", "--filter={\"field\":\"hours\",\"lt\":1e999}"))
+                .isEqualTo(2);
+        assertThat(runCommand("delete", "--filter={\"field\":\"hours\",\"in\":[-1e999]}"))
+                .isEqualTo(2);
+        assertThat(lastRequestBody).isNull();
+    }
+
+    @Test
+    void refusesAnArgumentThatTheJvmCouldNotDecode() {
+        assertThat(runCommand("search", "M\uFFFDller")).isEqualTo(2);
+        assertThat(errors.toString()).contains("not valid text");
+    }
+
+    @Test
+    void wordThatStartsLikeAShortOptionIsNoRequestForHelp() {
+        assertThat(runCommand("search", "--exclusions", "refund", "-hardware")).isEqualTo(2);
+        assertThat(runCommand("search", "--exclusions", "refund", "-Visa")).isEqualTo(2);
+        assertThat(output.toString()).isEmpty();
+    }
+
+    @Test
+    void searchPrintsTheResponseAsJsonUnchanged() {
+        assertThat(runCommand("search", "--json", "refund")).isZero();
+        assertThat(Json.MAPPER.readTree(output.toString())).isEqualTo(Json.MAPPER.readTree(HITS));
+    }
+
+    @Test
+    void errorEscapesControlCharacters() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("rows"), "{\"id\":\"a\",\"text\":\"\",\"\\u001b[2J\\u009b\\r\":{}}");
+
+        assertThat(runCommand("import", file.toString())).isOne();
+        assertThat(errors.toString()).contains("'\\u001b[2J\\u009b\\u000d'");
+    }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.clustertests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +21,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.VersionUnit;
 import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.verifier.reference.WriteResolver;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -27,6 +29,7 @@ import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -123,7 +126,7 @@ class ClientCommandsTest {
             client.createCollection("milliseconds");
             for (VersionUnit unit : VersionUnit.values()) {
                 String name = unit.getJsonName();
-                runCommand("import", "--collection=" + name, "--version-column=at", rows)
+                runCommand("import", "--collection=" + name, "--version-column=at", "--version-unit=" + name, rows)
                         .requireSuccess();
                 runCommand("export", "--collection=" + name, export).requireSuccess();
                 runCommand("import", "--collection=copy-" + name, export).requireSuccess();
@@ -142,6 +145,105 @@ class ClientCommandsTest {
             assertThatThrownBy(() -> client.createCollection(
                             "microseconds", CollectionSettings.DEFAULT.withVersionUnit(VersionUnit.MILLISECONDS)))
                     .hasMessageContaining("version_unit=microseconds");
+        }
+    }
+
+    @Test
+    void importAndBulkLoadDefaultToTheVersionUnitOfTheApi() throws IOException {
+        String rows = Files.writeString(directory.resolve("unit.csv"), "id,text,at\na,refund,2026-03-02\n")
+                .toString();
+        try (TidemarkClient client = new TidemarkClient(cluster.getBrokers())) {
+            client.createCollection("unit-api");
+            for (String command : List.of("import", "bulk-load")) {
+                runCommand(command, "--collection=unit-" + command, "--version-column=at", rows)
+                        .requireSuccess();
+
+                assertThat(client.getCollection("unit-" + command).versionUnit())
+                        .isEqualTo(client.getCollection("unit-api").versionUnit());
+            }
+        }
+    }
+
+    @Test
+    void replacingLoadKeepsEachSettingThatNoOptionNames() throws IOException {
+        String rows = Files.writeString(directory.resolve("kept.csv"), "id,subject,body,at\na,refund,late,2026-03-02\n")
+                .toString();
+        String export = directory.resolve("kept.ndjson").toString();
+        CollectionSettings settings = new CollectionSettings(
+                1,
+                Analyzer.MULTILINGUAL_ENGLISH,
+                2,
+                VersionUnit.MICROSECONDS,
+                Map.of("subject", 5, "body", 1, "notes", 2),
+                1);
+        try (TidemarkClient client = new TidemarkClient(cluster.getBrokers())) {
+            client.createCollection("kept", settings);
+            client.createCollection("kept-milliseconds");
+
+            CommandResult load = runCommand(
+                    "bulk-load",
+                    "--collection=kept",
+                    "--replace",
+                    "--version-column=at",
+                    "--text-field=subject",
+                    "--text-field=body:3",
+                    rows);
+            load.requireSuccess();
+
+            assertThat(client.getCollection("kept").toSettings())
+                    .isEqualTo(settings.withTextFields(Map.of("subject", 5, "body", 3, "notes", 2)));
+            assertThat(load.errors()).containsOnlyOnce("The load changes").contains("changes text_fields");
+            runCommand("export", "--collection=kept", export).requireSuccess();
+            assertThat(runCommand("bulk-load", "--collection=kept-milliseconds", "--replace", export)
+                            .errors())
+                    .contains("--version-unit microseconds");
+        }
+    }
+
+    @Test
+    void versionedImportThatAdvisesAnOptionStoresNoMisreadRow() throws IOException {
+        String rows = Files.writeString(
+                        directory.resolve("zip.csv"), "id,text,zip,revision\na,refund,01234,1\nb,refund,K1A 0B1,1\n")
+                .toString();
+
+        assertThat(runCommand(
+                                "import",
+                                "--collection=zip",
+                                "--version-column=revision",
+                                "--attribute=zip:integer",
+                                rows)
+                        .errors())
+                .contains("zip:string");
+        runCommand("import", "--collection=zip", "--version-column=revision", "--attribute=zip:string", rows)
+                .requireSuccess();
+
+        runCommand("export", "--collection=zip", directory.resolve("zip.ndjson").toString())
+                .requireSuccess();
+        assertThat(directory.resolve("zip.ndjson")).content().contains("\"01234\"");
+    }
+
+    /** That release reads an absent {@code text} as empty, and sends this request. */
+    @Test
+    @ExpectedFailure(bug = "previous_release_exports_empty_texts", message = "the response to release 0.5.0")
+    void exportOfRelease050GetsATextOrAnError() throws IOException {
+        URI broker = cluster.getBrokers().getFirst();
+        try (TidemarkClient client = new TidemarkClient(cluster.getBrokers());
+                Socket socket = new Socket(broker.getHost(), broker.getPort())) {
+            client.createCollection("fields", CollectionSettings.DEFAULT.withTextFields(Map.of("subject", 1)));
+            long commitTs = client.write(
+                    "fields",
+                    WriteRequest.ofUpserts(List.of(Document.ofTexts("a", Map.of("subject", "refund"), Map.of()))));
+            String body = "{\"snapshot_ts\":" + commitTs + ",\"limit\":5000,\"timeout_ms\":30000}";
+
+            socket.getOutputStream()
+                    .write(("POST /v1/collections/fields/scan HTTP/1.1\r\nHost: " + broker.getAuthority()
+                                    + "\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: "
+                                    + body.length() + "\r\n\r\n" + body)
+                            .getBytes(UTF_8));
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .as("the response to release 0.5.0")
+                    .containsAnyOf("\"text\":", "\"error\":");
         }
     }
 

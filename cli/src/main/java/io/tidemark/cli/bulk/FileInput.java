@@ -9,6 +9,7 @@ import io.tidemark.cli.importer.ImportInput;
 import io.tidemark.cli.importer.JsonRange;
 import io.tidemark.cli.importer.Operation;
 import io.tidemark.cli.importer.OperationSink;
+import io.tidemark.cli.importer.ReplacedSettings;
 import io.tidemark.cli.importer.SettingsBinder;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.Document;
@@ -17,9 +18,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.apache.lucene.util.IOConsumer;
 
 /** One worker's files. It reads several at once, and a plain file of JSON lines in several ranges. */
@@ -55,12 +59,24 @@ public final class FileInput implements LoadInput {
         fingerprint = hasher.hash().asLong();
     }
 
-    /** Returns the settings with which {@code import} would create the collection, from the options and the first row. */
-    public CollectionSettings readSettings() throws IOException {
-        SettingsBinder binder = new SettingsBinder(options, () -> false, settings -> settings);
+    /**
+     * Returns the settings of the loaded collection, from the options and the first row.
+     *
+     * @param predecessor returns the collection that the load replaces, if any. It is called after the first row has been read.
+     */
+    public CollectionSettings readSettings(Supplier<Optional<ReplacedSettings>> predecessor) throws IOException {
+        AtomicBoolean isExport = new AtomicBoolean();
+        SettingsBinder binder = new SettingsBinder(
+                options,
+                () -> predecessor.get().isPresent(),
+                settings -> predecessor
+                        .get()
+                        .map(replaced -> replaced.inheritSettings(settings, options, isExport.get()))
+                        .orElse(settings));
         OperationSink firstRowSink = new OperationSink() {
             @Override
             public void requireSettings(CollectionSettings exported) {
+                isExport.set(true);
                 binder.requireSettings(exported);
             }
 
@@ -98,7 +114,8 @@ public final class FileInput implements LoadInput {
                 JsonRange.splitFile(file.getName(), RANGE_BYTES)
                         .forEach(range -> parts.add(sink -> reader.readOperations(range, sink)));
             } else {
-                parts.add(sink -> reader.readOperations(file, sink));
+                // A failed checksum ends the load, so no row needs to wait for it.
+                parts.add(sink -> reader.readOperations(file.getName(), file.openStream(), sink));
             }
         }
         CollectionSettings settings = StoredFormats.convertSettings(shuffle.getCollection(), Integer.MAX_VALUE);

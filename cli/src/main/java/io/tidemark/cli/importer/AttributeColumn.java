@@ -4,10 +4,12 @@ import com.google.common.base.Splitter;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.StringNode;
 
 /**
  * A column that becomes an attribute.
@@ -17,7 +19,10 @@ import tools.jackson.databind.JsonNode;
 public record AttributeColumn(String name, @Nullable Type type) {
     // "1.000" in a cell may mean one or one thousand.
     private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[+-]?[0-9]+\\.[0-9]{3}");
-    private static final String INTEGERS_DESCRIPTION = "a list of 64-bit integers, such as 1, 2 or [1, 2] or {1,2}";
+    // Neither "1,000" nor "1,250, 12,500" is a list of the numbers between its commas.
+    private static final Pattern THOUSANDS_COMMA = Pattern.compile("[0-9],0[0-9]{2}\\b|^(?=.*,\\s).*[0-9],[0-9]{3}\\b");
+    private static final String INTEGERS_DESCRIPTION =
+            "a list of 64-bit integers without thousands separators, such as 1, 2 or [1, 2] or {1,2}";
     private static final Pattern TRUE = Pattern.compile("(?i)true|t|yes|y|1");
     private static final Pattern FALSE = Pattern.compile("(?i)false|f|no|n|0");
 
@@ -59,25 +64,35 @@ public record AttributeColumn(String name, @Nullable Type type) {
         if (value.isArray()
                 && (type == Type.INTEGERS
                         || (type == null && value.valueStream().allMatch(JsonNode::isIntegralNumber)))) {
-            return parseIntegers(
-                    value, value.valueStream().map(element -> element.isValueNode() ? element.asString("") : ""));
+            return parseIntegers(value, value.valueStream());
         }
         if (value.isContainer()) {
             throw createFailure(
                     value,
                     "a string, a number, a boolean or an array of strings or of integers, as its type allows; pass --ignore-column to leave it out");
         }
-        Type inputType = value.isNumber() ? findNumberType(value) : value.isBoolean() ? Type.BOOLEAN : Type.STRING;
+        Type inputType = value.isIntegralNumber()
+                ? Type.INTEGER
+                : value.isNumber() ? Type.DECIMAL : value.isBoolean() ? Type.BOOLEAN : Type.STRING;
         return switch (type == null ? inputType : type) {
             case STRING -> value.asString();
-            case INTEGER -> parseInteger(value);
+            case INTEGER ->
+                parseInteger(value)
+                        .orElseThrow(() -> createFailure(
+                                value,
+                                "a 64-bit integer without separators; pass --attribute " + name
+                                        + ":string to keep it as text"));
             case DECIMAL -> parseDecimal(value);
             case INTEGERS ->
                 parseIntegers(
                         value,
                         ListCells.parseCell(value.asString())
+                                .filter(_ -> !THOUSANDS_COMMA
+                                        .matcher(value.asString())
+                                        .find())
                                 .orElseThrow(() -> createFailure(value, INTEGERS_DESCRIPTION))
-                                .stream());
+                                .stream()
+                                .map(StringNode::valueOf));
             case TIMESTAMP ->
                 Timestamps.parseEpochMs(value.asString().strip())
                         .orElseThrow(() -> createFailure(value, Timestamps.DESCRIPTION));
@@ -92,20 +107,13 @@ public record AttributeColumn(String name, @Nullable Type type) {
         };
     }
 
-    /** A whole number such as 2.0 is an integer, which keeps all its digits. */
-    private static Type findNumberType(JsonNode number) {
-        return number.isIntegralNumber()
-                        || (number.canConvertToLong()
-                                && number.decimalValue().stripTrailingZeros().scale() <= 0)
-                ? Type.INTEGER
-                : Type.DECIMAL;
-    }
-
     private double parseDecimal(JsonNode value) {
         String expected = "a number such as 1234.5, within the range of float64; pass --attribute " + name
                 + ":string to keep it as text";
         try {
-            double decimal = new BigDecimal(value.asString().strip()).doubleValue();
+            String text = value.asString().strip();
+            // BigDecimal has no negative zero.
+            double decimal = Math.copySign(new BigDecimal(text).doubleValue(), text.startsWith("-") ? -1 : 1);
             if (Double.isInfinite(decimal)) {
                 throw createFailure(value, expected);
             }
@@ -115,30 +123,25 @@ public record AttributeColumn(String name, @Nullable Type type) {
         }
     }
 
-    private List<Long> parseIntegers(JsonNode value, Stream<String> elements) {
-        try {
-            return elements.map(element -> new BigDecimal(element.strip()).longValueExact())
-                    .toList();
-        } catch (ArithmeticException | NumberFormatException exception) {
-            throw createFailure(value, INTEGERS_DESCRIPTION);
-        }
+    private List<Long> parseIntegers(JsonNode value, Stream<JsonNode> elements) {
+        return elements.map(
+                        element -> parseInteger(element).orElseThrow(() -> createFailure(value, INTEGERS_DESCRIPTION)))
+                .toList();
     }
 
-    private long parseInteger(JsonNode value) {
+    private static OptionalLong parseInteger(JsonNode value) {
         if (value.isInt() || value.isLong()) {
-            return value.longValue();
+            return OptionalLong.of(value.longValue());
         }
-        String text = value.asString().strip();
-        String expected =
-                "a 64-bit integer without separators; pass --attribute " + name + ":string to keep it as text";
+        String text = value.isValueNode() ? value.asString("").strip() : "";
         if (value.isString() && AMBIGUOUS_NUMBER.matcher(text).matches()) {
-            throw createFailure(value, expected);
+            return OptionalLong.empty();
         }
         try {
             // Spreadsheets and data frames write whole numbers as 2.0 or 2E+00.
-            return new BigDecimal(text).longValueExact();
+            return OptionalLong.of(new BigDecimal(text).longValueExact());
         } catch (ArithmeticException | NumberFormatException exception) {
-            throw createFailure(value, expected);
+            return OptionalLong.empty();
         }
     }
 

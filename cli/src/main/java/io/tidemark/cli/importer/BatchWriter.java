@@ -168,9 +168,13 @@ public final class BatchWriter {
     /** Repeats the batch if an outage of the readers has outlasted the snapshot at which it is read back. */
     private void commitBatch(Batch batch) {
         long startNanos = System.nanoTime();
+        long startTs = lastCommitTs.get();
+        if (startTs == 0 && batch.listOperations().stream().anyMatch(operation -> operation.getRank() != null)) {
+            startTs = collection.getLatestTs();
+        }
         for (boolean isRepeated = false; ; isRepeated = true) {
             try {
-                attemptBatch(batch, isRepeated);
+                attemptBatch(batch, startTs, isRepeated);
                 return;
             } catch (TidemarkClientException failure) {
                 if (!failure.getCode().equals("snapshot_expired")
@@ -182,7 +186,8 @@ public final class BatchWriter {
         }
     }
 
-    private void attemptBatch(Batch batch, boolean isRepeated) {
+    /** @param startTs a timestamp from before the batch's first attempt */
+    private void attemptBatch(Batch batch, long startTs, boolean isRepeated) {
         List<Operation> operations = batch.listOperations();
         checkNoDeleteTies(operations);
         List<Operation> appliedOperations = new ArrayList<>();
@@ -203,7 +208,7 @@ public final class BatchWriter {
                                         .ts())
                         .commitPatches(patches, stored);
             }
-            if (!patches.isEmpty() || commit.hasApplied(operation, stored, isRepeated)) {
+            if (!patches.isEmpty() || commit.hasApplied(operation, stored, startTs, isRepeated)) {
                 appliedOperations.add(operation);
             }
         }
@@ -245,13 +250,15 @@ public final class BatchWriter {
     /** @param followsUnknownAttempt whether an earlier attempt may have committed the same request */
     private record Commit(long ts, boolean followsUnknownAttempt) {
         /** @param stored the operation's document at {@code ts}, if the operation has a version */
-        boolean hasApplied(Operation operation, @Nullable StoredDocument stored, boolean isRepeated) {
+        boolean hasApplied(Operation operation, @Nullable StoredDocument stored, long startTs, boolean isRepeated) {
             Long version = operation.document().version();
             if (version == null || stored == null || operation.isDelete()) {
                 return version == null || (stored == null && operation.isDelete());
             }
             return stored.commitTs() == ts
-                    || ((followsUnknownAttempt || isRepeated) && version.equals(stored.version()));
+                    || ((followsUnknownAttempt || isRepeated)
+                            && stored.commitTs() > startTs
+                            && version.equals(stored.version()));
         }
     }
 
@@ -269,7 +276,8 @@ public final class BatchWriter {
                 sleeper.sleepFor(Duration.of(unknownThroughTs - commitTs, ChronoUnit.MICROS));
             } catch (TidemarkClientException failure) {
                 Long deadlineTs = failure.getError().commitDeadlineTs();
-                boolean isTransient = deadlineTs != null || TRANSIENT_CODES.contains(failure.getCode());
+                boolean isTransient = TRANSIENT_CODES.contains(failure.getCode())
+                        || (deadlineTs != null && !failure.getCode().equals(ApiError.NO_RESPONSE));
                 if (!isTransient || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
                     throw new ImportException(
                             "the batch that starts at " + batch.getFirstLocation(),

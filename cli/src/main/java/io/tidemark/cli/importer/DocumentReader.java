@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.input.BOMInputStream;
 
 /**
@@ -34,14 +35,41 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
         this(mapping, charset, Quoting.CHECKED, false);
     }
 
-    /** Closes {@code input}. Throws {@link ImportException} at the first bad row. */
+    /** Closes {@code input}. Throws {@link ImportException} at the first bad row, or after the rows of a damaged gzip member. */
     public void readOperations(String fileName, InputStream input, OperationSink sink) {
-        readRows(fileName, input, row -> sink.addOperation(mapping.mapRow(row)), sink);
+        readRows(fileName, input, StrictGzipInputStream::new, row -> sink.addOperation(mapping.mapRow(row)), sink);
     }
 
-    /** Throws {@link ImportException} at the first bad row. */
+    /** Throws {@link ImportException} at the first bad row, or before the rows of a damaged gzip member. */
     public void readOperations(ImportInput input, OperationSink sink) throws IOException {
-        readOperations(input.getName(), input.openStream(), sink);
+        readRows(
+                input.getName(),
+                input.openStream(),
+                input::openVerifiedGzip,
+                row -> sink.addOperation(mapping.mapRow(row)),
+                sink);
+    }
+
+    /**
+     * With versions, throws the first bad row's {@link ImportException} if it advises an option. That option may change how the
+     * rows before it are read, and once they are stored, their versions keep a repeated import from correcting them.
+     */
+    public void checkOptionsFitRows(List<ImportInput> inputs) throws IOException {
+        try {
+            for (ImportInput input : inputs) {
+                if (hasVersions() && input.isRegularFile()) {
+                    readOperations(input, _ -> {});
+                }
+            }
+        } catch (ImportException badRow) {
+            if (badRow.advisesOption()) {
+                throw badRow;
+            }
+        }
+    }
+
+    public boolean hasVersions() {
+        return mapping.feedColumns().versionColumn() != null;
     }
 
     /**
@@ -56,7 +84,8 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
             for (ImportInput input : inputs) {
                 if (!search.isComplete()) {
                     InputStream preview = input.openPreview();
-                    search.searchRows(rowSink -> readRows(input.getName(), preview, rowSink, _ -> {}));
+                    search.searchRows(rowSink ->
+                            readRows(input.getName(), preview, StrictGzipInputStream::new, rowSink, _ -> {}));
                 }
             }
         } catch (ImportException badRow) {
@@ -103,8 +132,13 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
         }
     }
 
-    private void readRows(String fileName, InputStream input, Consumer<Row> rowSink, OperationSink exportSink) {
-        try (BufferedReader decoded = openReader(fileName, input)) {
+    private void readRows(
+            String fileName,
+            InputStream input,
+            IOFunction<BufferedInputStream, InputStream> decompressor,
+            Consumer<Row> rowSink,
+            OperationSink exportSink) {
+        try (BufferedReader decoded = openReader(fileName, input, decompressor)) {
             String start = peekText(decoded).stripLeading();
             BufferedReader reader = new BufferedReader(new EncodingCheckReader(fileName, decoded));
             if (ExportFileReader.HEADER_START.matcher(start).lookingAt()) {
@@ -128,14 +162,16 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
         }
     }
 
-    private BufferedReader openReader(String fileName, InputStream input) throws IOException {
+    private BufferedReader openReader(
+            String fileName, InputStream input, IOFunction<BufferedInputStream, InputStream> decompressor)
+            throws IOException {
         BufferedInputStream buffered = new BufferedInputStream(input, BUFFER_SIZE);
         if (startsWithBytes(buffered, ZIP_MAGIC)) {
             throw new ImportException(fileName, "this is a spreadsheet or a ZIP archive; save it as CSV, or unpack it");
         }
         boolean isCompressed = startsWithBytes(buffered, GZIP_MAGIC);
         BOMInputStream bytes = BOMInputStream.builder()
-                .setInputStream(isCompressed ? new StrictGzipInputStream(buffered) : buffered)
+                .setInputStream(isCompressed ? decompressor.apply(buffered) : buffered)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
         Charset actualCharset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : charset;

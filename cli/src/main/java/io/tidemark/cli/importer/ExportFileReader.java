@@ -64,18 +64,18 @@ final class ExportFileReader {
             throw new ImportException(
                     fileName + ":" + lineNumber, "the export is damaged: the row needs 'id' and 'text' or 'texts'");
         }
-        Document document = new Document(
-                line.id(),
-                Objects.requireNonNullElse(line.text(), ""),
-                Objects.requireNonNullElse(line.attributes(), Map.of()),
-                line.version(),
-                line.vector(),
-                line.texts());
         try {
+            Document document = new Document(
+                    line.id(),
+                    Objects.requireNonNullElse(line.text(), ""),
+                    Objects.requireNonNullElse(line.attributes(), Map.of()),
+                    line.version(),
+                    line.vector(),
+                    line.texts());
             DocumentCheck.checkDocument(document);
+            return new Operation(document, isDelete, fileName, lineNumber);
         } catch (IllegalArgumentException exception) {
             throw new ImportException(fileName + ":" + lineNumber, "the export is damaged: " + exception.getMessage());
         }
-        return new Operation(document, isDelete, fileName, lineNumber);
     }
 }

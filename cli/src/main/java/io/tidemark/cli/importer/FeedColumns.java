@@ -114,7 +114,7 @@ public record FeedColumns(
 
     private static float parseComponent(JsonNode element) {
         if (element.isNumber()) {
-            return element.numberValue().floatValue();
+            return Float.parseFloat(element.asString());
         }
         return element.isString() && DECIMAL.matcher(element.stringValue()).matches()
                 ? Float.parseFloat(element.stringValue())

@@ -7,4 +7,8 @@ public final class ImportException extends RuntimeException {
     public ImportException(String location, String message) {
         super(location + ": " + message);
     }
+
+    boolean advisesOption() {
+        return String.valueOf(getMessage()).contains(" --");
+    }
 }

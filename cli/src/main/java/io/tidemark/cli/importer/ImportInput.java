@@ -1,9 +1,11 @@
 package io.tidemark.cli.importer;
 
 import com.google.common.io.Closer;
+import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -67,6 +69,18 @@ public final class ImportInput implements Closeable {
                         StandardOpenOption.DELETE_ON_CLOSE)));
         return new TeeInputStream(
                 CloseShieldInputStream.wrap(preview.pipe()), Channels.newOutputStream(preview.copy()));
+    }
+
+    /** Decompresses {@code content}, which is from {@link #openStream}, and returns only members whose checksum matches. */
+    InputStream openVerifiedGzip(BufferedInputStream content) throws IOException {
+        if (isRegularFile()) {
+            return new StrictGzipInputStream(content, closer.register(openStream()));
+        }
+        Path copy = Files.createTempFile("tidemark-import", null);
+        OutputStream copyOutput = closer.register(Files.newOutputStream(copy));
+        return new StrictGzipInputStream(
+                new BufferedInputStream(new TeeInputStream(content, copyOutput)),
+                closer.register(Files.newInputStream(copy, StandardOpenOption.DELETE_ON_CLOSE)));
     }
 
     @Override

@@ -38,7 +38,7 @@ public final class InputOptions {
     @Option(
             names = "--version-unit",
             paramLabel = "UNIT",
-            description = "Of dates as versions in a new collection: microseconds (default) or milliseconds.")
+            description = "Of dates as versions in a new collection: milliseconds (default) or microseconds.")
     private @Nullable VersionUnit versionUnit;
 
     @Option(names = "--id-column", paramLabel = "NAME", description = "The column or field of the id. Default: id.")

@@ -20,8 +20,8 @@ public final class SettingsBinder {
     private final UnaryOperator<CollectionSettings> opener;
     private @Nullable CollectionSettings settings;
 
-    /** Whether the latest export file has another {@code version_unit} than the collection. */
-    private boolean hasOtherVersionUnit;
+    /** That of the latest export file, or null if there was none. */
+    private @Nullable VersionUnit exportedUnit;
 
     /** @param opener receives the settings for a new collection, once, and returns the actual ones */
     public SettingsBinder(
@@ -53,8 +53,7 @@ public final class SettingsBinder {
             throw new ImportException(
                     options.collection(), "the collection has vector_dimensions, but the exported one had none");
         }
-        hasOtherVersionUnit =
-                actual.versionUnit() != Objects.requireNonNullElse(exported.versionUnit(), VersionUnit.MILLISECONDS);
+        exportedUnit = Objects.requireNonNullElse(exported.versionUnit(), VersionUnit.MILLISECONDS);
     }
 
     /** Returns {@code operation} with its version in the collection's unit. */
@@ -84,12 +83,14 @@ public final class SettingsBinder {
                                     : "has " + dimensionCount));
         }
         VersionUnit versionUnit = Objects.requireNonNull(opened.versionUnit());
-        if (hasOtherVersionUnit && operation.document().version() != null) {
+        if (exportedUnit != null
+                && exportedUnit != versionUnit
+                && operation.document().version() != null) {
             throw new ImportException(
                     operation.formatLocation(),
                     "the row has a version, but the export's version_unit is not the collection's, "
                             + versionUnit.getJsonName()
-                            + "; import it into a new collection, without --version-unit");
+                            + "; load it as a new collection with --version-unit " + exportedUnit.getJsonName());
         }
         return operation.convertDate(versionUnit);
     }
@@ -125,7 +126,7 @@ public final class SettingsBinder {
                     "the first row has no vector; pass --vector-dimensions to create the collection");
         }
         CollectionSettings withUnit = settingsIfNew.withVersionUnit(
-                Objects.requireNonNullElse(settingsIfNew.versionUnit(), VersionUnit.MICROSECONDS));
+                Objects.requireNonNullElse(settingsIfNew.versionUnit(), VersionUnit.MILLISECONDS));
         CollectionSettings opened = opener.apply(
                 options.textFields().isEmpty()
                         ? withUnit

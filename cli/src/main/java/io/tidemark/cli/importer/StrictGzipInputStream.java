@@ -4,22 +4,38 @@ import com.google.common.io.ByteStreams;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Returns all content of a gzip file up to any damage, and then fails. The JDK's reader would take a damaged header of any
+ * Returns the content of a gzip file up to any damage, and then fails. The JDK's reader would take a damaged header of any
  * member but the first for the end of the file. As in gzip(1), only zero bytes may follow the last member.
  */
 final class StrictGzipInputStream extends InputStream {
     /** Supports marks, so that a member's reader leaves it at the member's end. */
     private final BufferedInputStream input;
 
+    private final @Nullable StrictGzipInputStream lookahead;
     private GzipCompressorInputStream member;
     private @Nullable IOException failure;
 
+    /** Damage can change the bytes before the failure, because a member's checksum is at its end. */
     StrictGzipInputStream(BufferedInputStream input) throws IOException {
         this.input = input;
+        lookahead = null;
+        member = new GzipCompressorInputStream(input);
+    }
+
+    /**
+     * Returns no byte of a member before its checksum has matched.
+     *
+     * @param copy has at least the bytes that were read from {@code original}
+     */
+    StrictGzipInputStream(BufferedInputStream original, InputStream copy) throws IOException {
+        input = new BufferedInputStream(copy);
+        lookahead = new StrictGzipInputStream(original);
+        lookahead.member.transferTo(OutputStream.nullOutputStream());
         member = new GzipCompressorInputStream(input);
     }
 
@@ -50,6 +66,12 @@ final class StrictGzipInputStream extends InputStream {
     }
 
     private boolean openNextMember() throws IOException {
+        if (lookahead != null) {
+            if (!lookahead.openNextMember()) {
+                return false;
+            }
+            lookahead.member.transferTo(OutputStream.nullOutputStream());
+        }
         input.mark(1);
         int next = input.read();
         if (next > 0) {
@@ -68,6 +90,8 @@ final class StrictGzipInputStream extends InputStream {
 
     @Override
     public void close() throws IOException {
-        member.close();
+        try (lookahead) {
+            member.close();
+        }
     }
 }

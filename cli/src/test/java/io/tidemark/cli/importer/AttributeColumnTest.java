@@ -12,7 +12,9 @@ class AttributeColumnTest {
     @Test
     void convertsDecimalsAndListsOfIntegers() {
         assertThat(convertJson("n", "1.5")).isEqualTo(1.5);
-        assertThat(convertJson("n", "2.0")).isEqualTo(2L);
+        assertThat(convertJson("n", "2.0")).isEqualTo(2.0);
+        assertThat(convertJson("n:integer", "2.0")).isEqualTo(2L);
+        assertThat(convertJson("n", "1.2345678901234568e18")).isEqualTo(1.2345678901234568e18);
         assertThat(convertJson("n", "1e300")).isEqualTo(1e300);
         assertThat(convertJson("n:decimal", "\" -0.25 \"")).isEqualTo(-0.25);
         assertThat(convertJson("n", "[1, 9223372036854775807]")).isEqualTo(List.of(1L, Long.MAX_VALUE));
@@ -38,6 +40,15 @@ class AttributeColumnTest {
                         "n:integers")
                 .forEach((json, option) -> assertThatThrownBy(() -> convertJson(option, json))
                         .hasMessageStartingWith("attribute 'n' is "));
+    }
+
+    @Test
+    void refusesThousandsSeparatorsInAListOfIntegers() {
+        for (String cell : List.of("1.000, 12.000", "[1.250]", "1,000", "1,250, 12,500")) {
+            assertThatThrownBy(() -> convertJson("n:integers", '"' + cell + '"'))
+                    .hasMessageContaining("separators");
+        }
+        assertThat(convertJson("n:integers", "\"101,102,0\"")).isEqualTo(List.of(101L, 102L, 0L));
     }
 
     private static Object convertJson(String option, String json) {

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.ApiError;
 import io.tidemark.client.Document;
 import io.tidemark.client.Patch;
 import io.tidemark.client.StoredDocument;
+import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.VersionUnit;
 import io.tidemark.client.WriteRequest;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -117,6 +121,34 @@ class VersionedImportTest {
         importRows(1, "5000,a,,true\n");
 
         assertThat(listTexts()).containsExactly("other");
+    }
+
+    @Test
+    void countsOnlyTheRowsThatAnAttemptWithAnUnknownOutcomeWrote() throws IOException {
+        collection.commitWrite(WriteRequest.ofUpserts(List.of(new Document("stored", "old").withVersion(5L))));
+        AtomicInteger attemptCount = new AtomicInteger();
+        try (ImportCounts counts = new ImportCounts()) {
+            writer = new BatchWriter(
+                    request -> {
+                        long commitTs = collection.commitWrite(request);
+                        if (attemptCount.incrementAndGet() == 1) {
+                            throw new TidemarkClientException(
+                                    504, new ApiError("commit_unknown", "", false, commitTs), null);
+                        }
+                        return commitTs;
+                    },
+                    collection,
+                    _ -> {},
+                    counts,
+                    10,
+                    1);
+            for (String id : List.of("stored", "new")) {
+                writer.addOperation(new Operation(new Document(id, "new").withVersion(5L), false, "file", 1));
+            }
+            writer.flushBatches();
+
+            assertThat(counts.summarizeRows()).isEqualTo(new ImportCounts.Summary(1, 0, 0, 1));
+        }
     }
 
     private void importDocument(Document document) {

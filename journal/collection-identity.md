@@ -32,7 +32,14 @@ A collection that release 0.6.0 reindexed keeps the timestamps that it has shown
 ## Simulation
 
 `ControllerSimulationTest.publicationsLoseNoWriteUnderRandomFaults` runs writers, duplicated reindex steps, salvages, recoveries and drops of one name against a model
-of the documents. The controller is the real one; the brokers' steps are simplified.
+of the documents. The controller is the real one; the brokers' steps are simplified. I removed each check in turn:
+
+| Removed | First failing seed of 500 | Invariant |
+|---|---|---|
+| One fence in each cut | 208 | `ReindexKeepsWrites` |
+| A reindex passes the identity on | 0 | `ReindexKeepsIdentity` |
+| `if_identity_ts` | 6 | `RecoveryDropsOnlyWhatItSaw` |
+| `if_unchanged_after_ts` | 0 | `SalvageKeepsWrites` |
 
 ## Leads of the tester of `reindex`
 

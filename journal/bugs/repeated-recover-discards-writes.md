@@ -5,12 +5,9 @@ published, and that had taken writes since.
 
 **Cause.** Only a run without `--replace` compared the collection's `origin`.
 
-**Fix.** Every run skips the collections that have its origin. That check alone leaves a window, in which a delayed run replaces the result of its repetition, so each
+**Fix.** Every run skips the collections that have its origin, and a salvage also those that were recovered whole from its snapshot. That check alone leaves a window, in which a delayed run replaces the result of its repetition, so each
 publication also names the [identity](../collection-identity.md) that the check saw. The check reads the listing, because a `GET` fails for a damaged collection.
 
-`bulk-load --replace` had the same window. It now fails if another collection has taken the name since the load began.
+**Cost.** To restore one snapshot a second time, drop the collection first, or use `--as` and `replace`.
 
-**Cost.** To restore one snapshot a second time, drop the collection first, or use `--as` and `replace`. Of two overlapping loads with `--replace`, the one that ends later fails.
-
-**Tests.** `RecoveryPublicationTest.repeatedRunSkipsWhatItHasPublished` and `delayedRunDoesNotReplaceTheResultOfItsRepetition`,
-`BulkLoadsTest.loadReplacesNoCollectionThatTookItsNameLater`.
+**Tests.** `RecoveryPublicationTest.repeatedRunSkipsWhatItHasPublished` and `delayedRunDoesNotReplaceTheResultOfItsRepetition`.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.PublishCollection;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +103,17 @@ class CollectionReplacementTest extends BrokerFixture {
         sendRequest("PUT", "/v1/collections/" + HIDDEN_NAME, null).requireError(400, "invalid_request");
         sendReplacement(HIDDEN_NAME, "next").requireError(400, "invalid_request");
         sendReplacement("other", HIDDEN_NAME).requireError(404, "collection_not_found");
+    }
+
+    @Test
+    void publicationOfAHiddenCollectionIsRepeatableAfterAReindex() {
+        controller.putCollection(controller.findCollection("tickets").toBuilder()
+                .addReindexSources(Collection.newBuilder().setSourceName(HIDDEN_NAME))
+                .build());
+
+        sendReplacement("tickets", HIDDEN_NAME).requireSuccess();
+
+        assertThat(controller.commands).isEmpty();
     }
 
     @Test

@@ -1,17 +1,28 @@
 package io.tidemark.clustertests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.proto.LoadStatus;
+import io.tidemark.cli.bulk.BulkLoader;
+import io.tidemark.cli.bulk.LoadInput;
+import io.tidemark.cli.bulk.LoadRequest;
+import io.tidemark.cli.bulk.Shuffle;
 import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.Document;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.testsupport.TcpProxy;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -21,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code recover --replace} drops only the state that it has checked. The collection "large" takes a bulk load. */
+/** {@code recover --replace} and a load drop only the state that they have checked. The collection "large" takes a bulk load. */
 class RecoveryPublicationTest {
     @TempDir
     static Path directory;
@@ -69,6 +80,9 @@ class RecoveryPublicationTest {
         assertThat(runCommand("recover", arguments).requireSuccess()).contains("Skipped 'first'", "rows of 'second'");
 
         assertThat(runCommand("recover", arguments).errors()).contains("an earlier run of this recovery has finished");
+        assertThat(runCommand("recover", backupOption, "--replace", "--salvage", "--collection=first")
+                        .errors())
+                .contains("an earlier run of this recovery has finished");
         assertThat(RandomWriter.scanContent(client, "first")).containsOnlyKeys("old", "new");
     }
 
@@ -102,6 +116,30 @@ class RecoveryPublicationTest {
         assertThat(RandomWriter.scanContent(client, name).keySet()).contains("old", "new");
         assertThat(salvage.errors()).contains("has accepted a write during the salvage");
         assertThat(salvage.exitStatus()).isOne();
+    }
+
+    @Test
+    void loadThatLosesItsBrokerAtThePublicationSaysThatTheOutcomeIsUnknown() throws IOException {
+        List<String> messages = new CopyOnWriteArrayList<>();
+        try (TcpProxy proxy = new TcpProxy(cluster.getBrokers().getFirst().getAuthority());
+                TidemarkClient proxied = new TidemarkClient(List.of(URI.create("http://" + proxy.getAddress())));
+                BulkLoader loader = new BulkLoader(proxied, null, directory, 1, messages::add)) {
+            LoadInput input = new LoadInput() {
+                @Override
+                public void readRows(int inputIndex, Shuffle shuffle) {}
+
+                @Override
+                public void preparePublication(LoadStatus status) throws IOException {
+                    proxy.close();
+                }
+            };
+
+            assertThatThrownBy(() -> loader.runLoad(
+                            LoadRequest.forOneWorker("loaded", CollectionSettings.DEFAULT, false, null), input))
+                    .isInstanceOf(TidemarkClientException.class);
+        }
+
+        assertThat(messages).anyMatch(message -> message.contains("may have published 'loaded'"));
     }
 
     /** Runs {@code action} while the command's first request to publish is in transit. */

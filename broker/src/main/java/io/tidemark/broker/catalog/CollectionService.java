@@ -19,6 +19,7 @@ import io.tidemark.query.Deadline;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, finds, lists, publishes and drops collections. */
@@ -137,12 +138,13 @@ public final class CollectionService {
         }
     }
 
-    /** Returns the view's collection {@code name} if it was published from the hidden collection {@code sourceName}. */
+    /** Returns the view's collection {@code name} if it, or one that it is a reindex of, was published from the hidden collection {@code sourceName}. */
     public @Nullable Collection findPublished(String name, String sourceName) {
         Collection collection = collectionFinder.apply(name);
         return collection != null
                         && CollectionNames.isHidden(sourceName)
-                        && collection.getSourceName().equals(sourceName)
+                        && Stream.concat(Stream.of(collection), collection.getReindexSourcesList().stream())
+                                .anyMatch(published -> published.getSourceName().equals(sourceName))
                 ? collection
                 : null;
     }

@@ -45,6 +45,9 @@ final class LoadWorker implements Closeable {
     /** A load fails once a worker whose input no other can read has been absent for this long. */
     private static final Duration INPUT_TIMEOUT = Duration.ofMinutes(5);
 
+    /** A heartbeat publishes only this soon after the previous one, so a delayed one of a stopped worker does not. */
+    private static final long PUBLICATION_WINDOW_MICROS = TimeUnit.SECONDS.toMicros(10);
+
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
     private static final long MIN_HEARTBEAT_MILLIS = 100;
     private static final long MAX_HEARTBEAT_MILLIS = 4000;
@@ -78,6 +81,9 @@ final class LoadWorker implements Closeable {
 
     /** False while other workers can finish the load without this one. */
     private boolean abortsOnClose;
+
+    private boolean hasSucceeded;
+    private boolean isDropped;
 
     private record TaskId(LoadPhase phase, int index) {}
 
@@ -122,6 +128,7 @@ final class LoadWorker implements Closeable {
                 finishedTasks.drainPermits();
             }
         }
+        hasSucceeded = true;
         return status;
     }
 
@@ -141,6 +148,7 @@ final class LoadWorker implements Closeable {
                 .setCanReadAllInputs(input.canReadAllInputs())
                 .setMaxBuildCount(maxBuildCount)
                 .setNeedsInputWorkerIds(inputWorkerIds.isEmpty())
+                .setPublicationDeadlineTs(status.getTs() + PUBLICATION_WINDOW_MICROS)
                 .setDropsPredecessor(request.replaces());
     }
 
@@ -311,12 +319,25 @@ final class LoadWorker implements Closeable {
     /** Returns true if the load is known to have ended. */
     private boolean abortLoad() throws IOException {
         try {
-            return loader.client
-                            .updateLoad(createUpdate().setAbortsLoad(true).build())
-                            .getPhase()
-                    == LoadPhase.LOAD_PUBLISHED;
+            recordStatus(
+                    loader.client.updateLoad(createUpdate().setAbortsLoad(true).build()));
+            return status.getPhase() == LoadPhase.LOAD_PUBLISHED;
         } catch (TidemarkClientException refusal) {
-            return refusal.getCode().equals("collection_not_found");
+            isDropped = refusal.getCode().equals("collection_not_found");
+            return isDropped;
+        }
+    }
+
+    /** A worker that fails in the last phase must not suggest that an existing collection is unchanged. */
+    private void reportPublication() {
+        if (!hasSucceeded && status.getPhase() == LoadPhase.LOAD_PUBLISHED) {
+            loader.messages.accept(
+                    "The load has published '" + request.collection() + "' all the same, at published_ts "
+                            + status.getCollection().getPublishedTs());
+        } else if (!isDropped && status.getPhase() == LoadPhase.LOAD_PUBLISHING) {
+            loader.messages.accept("The load may have published '" + request.collection()
+                    + "', or may still do so. Wait a minute, and GET the collection: its published_ts is then above "
+                    + status.getCollection().getLoadedTs());
         }
     }
 
@@ -330,6 +351,7 @@ final class LoadWorker implements Closeable {
             if (status.getPhase() != LoadPhase.LOAD_PUBLISHED && abortsOnClose) {
                 hasEnded |= abortLoad();
             }
+            reportPublication();
             executor.close();
             List<String> keys = new ArrayList<>(unreportedKeys);
             if (hasEnded && exchange != null) {

@@ -149,8 +149,13 @@ public final class Recovery implements Closeable {
         for (RecoveryPoint point : points) {
             String name = options.getTargetName(point.collection());
             CollectionInfo existing = existingByName.get(name);
-            if (existing != null && formatOrigin(point).equals(existing.origin())) {
+            String origin = existing == null ? null : existing.origin();
+            // A salvage cannot improve on a whole recovery of its snapshot.
+            if (formatOrigin(point).equals(origin)
+                    || formatOrigin(point, /* salvages= */ false).equals(origin)) {
                 recoveredNames.add(name);
+                hasOmissions = hasOmissions
+                        || !formatOrigin(point, /* salvages= */ false).equals(origin);
             } else if (existing == null || options.replaces) {
                 conditionsByPoint.put(point, ReplaceCondition.ofExisting(existing));
             } else {
@@ -163,17 +168,20 @@ public final class Recovery implements Closeable {
                     + "' exists in the target cluster: an earlier run of this recovery has finished. To discard its later"
                     + " writes, drop it first, or restore beside it with --collection and --as, and then replace it");
         }
-        hasOmissions = !recoveredNames.isEmpty();
         recoveredNames.forEach(name ->
                 results.accept("Skipped '" + name + "', which an earlier run has recovered from this snapshot"));
         return conditionsByPoint;
     }
 
-    /** Identifies the source collection, its timestamps, and whether the copy may omit documents. */
     private String formatOrigin(RecoveryPoint point) {
+        return formatOrigin(point, options.salvages);
+    }
+
+    /** Identifies the source collection, its timestamps, and whether the copy may omit documents. */
+    private static String formatOrigin(RecoveryPoint point, boolean salvages) {
         return Joiner.on(':')
                 .join(
-                        options.salvages ? "salvage" : "recover",
+                        salvages ? "salvage" : "recover",
                         point.collection().getName(),
                         point.collection().getCreatedTs(),
                         point.getCompleteThroughTs(),

@@ -125,6 +125,10 @@ public final class BulkLoads {
             if (task != null && isOwnedBy(task, command) && task.getReport().getIndex() == report.getIndex()) {
                 checkSegment(load, report);
                 if (report.getIsFinished() && report.getPhase() == LoadPhase.LOAD_PUBLISHING) {
+                    // Its worker may be gone. Otherwise it still owns the task, and reports again.
+                    if (command.hasPublicationDeadlineTs() && ts > command.getPublicationDeadlineTs()) {
+                        continue;
+                    }
                     if (tracksIdentity) {
                         manifests.checkUndamaged(collection);
                     }
@@ -255,6 +259,7 @@ public final class BulkLoads {
         LoadStatus.Builder status = LoadStatus.newBuilder()
                 .setCollection(getCollection(load.getCollectionId()))
                 .setPhase(phase)
+                .setTs(ts)
                 .setAttemptId(load.getAttemptId())
                 .setReadRowCount(sumReports(load, LoadPhase.LOAD_READING, LoadTaskReport::getRowCount))
                 .setReadBytes(sumReports(load, LoadPhase.LOAD_READING, LoadTaskReport::getSizeBytes))

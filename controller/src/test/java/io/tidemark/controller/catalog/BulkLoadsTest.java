@@ -93,6 +93,20 @@ class BulkLoadsTest {
     }
 
     @Test
+    void delayedHeartbeatPublishesNothingUntilItsWorkerRepeatsIt() {
+        attachSegments(1);
+        UpdateLoad.Builder publication = createUpdate(1, 0).setPublicationDeadlineTs(state.getLatestTs());
+        publication.addReportsBuilder().setPhase(LoadPhase.LOAD_PUBLISHING).setIsFinished(true);
+
+        LoadStatus status = submitUpdate(publication);
+
+        assertThat(status.getPhase()).isEqualTo(LoadPhase.LOAD_PUBLISHING);
+        assertThat(submitUpdate(publication.setPublicationDeadlineTs(status.getTs() + 10))
+                        .getPhase())
+                .isEqualTo(LoadPhase.LOAD_PUBLISHED);
+    }
+
+    @Test
     void aMoveOfTheStoreEndsTheLoadAndSaysSo() {
         ObjectStoreBinding.Builder binding = ObjectStoreBinding.newBuilder().setId(1);
         var _ = submitCommand(Command.newBuilder().setBindObjectStore(binding));

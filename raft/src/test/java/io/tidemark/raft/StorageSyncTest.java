@@ -3,11 +3,14 @@ package io.tidemark.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
@@ -82,6 +85,27 @@ class StorageSyncTest {
         group.waitForValues(leader, "first", "second", "third");
 
         assertThat(listSyncedNames(leader, ".*")).anyMatch(name -> name.matches("log_\\d+-\\d+"));
+    }
+
+    /** A write must succeed within 2 s. That leaves 9 fsyncs of 200 ms after the shortest election timeout. */
+    @Test
+    @ExpectedFailure(bug = "0.6-log/n56_failover_on_slow_disks", message = "the fsyncs of a failover")
+    void failoverFitsTwoSecondsOnSlowDisks() throws Exception {
+        int leader = group.waitForLeader();
+        Map<Integer, Integer> earlierCounts = new HashMap<>();
+        for (int index = 0; index < 3; index++) {
+            group.waitForValues(index, "first");
+            earlierCounts.put(index, listSyncedNames(index, ".*").size());
+        }
+        group.stopNode(leader);
+        group.appendValue("second");
+
+        int successor = group.waitForLeader();
+        // The voter stores its vote between the candidate's own and its first entry.
+        int voteFsyncCount = 2;
+        assertThat(listSyncedNames(successor, ".*").size() - earlierCounts.get(successor) + voteFsyncCount)
+                .as("the fsyncs of a failover")
+                .isLessThanOrEqualTo(9);
     }
 
     private List<String> listSyncedNames(int nodeIndex, String threadPattern) throws IOException {

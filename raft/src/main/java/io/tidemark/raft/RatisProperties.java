@@ -24,7 +24,7 @@ final class RatisProperties {
 
     static RaftProperties createProperties(Path directory) {
         RaftProperties properties = new RaftProperties() {
-            /** As a string property, the path would be split at commas, and would have its variables expanded. */
+            // As a string property, the path would be split at commas, and would have its variables expanded.
             @Override
             public List<File> getFiles(String name, List<File> defaultValue) {
                 return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)

@@ -91,7 +91,7 @@ public final class Analyzer {
         return ByteString.copyFrom(bytes, 0, EnglishStemmer.getThreadInstance().stemInPlace(bytes, bytes.length));
     }
 
-    static boolean hasStemming(AnalyzerKind analyzer) {
+    public static boolean hasStemming(AnalyzerKind analyzer) {
         return analyzer == AnalyzerKind.ENGLISH
                 || analyzer == AnalyzerKind.MULTILINGUAL_ENGLISH
                 || analyzer == AnalyzerKind.MULTILINGUAL_ENGLISH_REVISION_1;

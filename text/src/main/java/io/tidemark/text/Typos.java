@@ -4,9 +4,7 @@ import com.google.protobuf.ByteString;
 import com.ibm.icu.lang.UCharacter;
 import io.tidemark.api.Limits;
 import io.tidemark.api.proto.AnalyzerKind;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.Consumer;
+import java.util.Map;
 
 /** The rules of typo correction that depend on the analyzer. */
 public final class Typos {
@@ -19,33 +17,26 @@ public final class Typos {
                 && word.codePoints().noneMatch(codePoint -> PhraseUnits.isUnspaced(analyzer, codePoint));
     }
 
-    /**
-     * Returns the stems of all words of ASCII letters within one edit of {@code word}; none unless {@code analyzer} stems {@code word}. A
-     * typo can hide a suffix from the stemmer: "billng" is one edit from "billing", but two from its stem "bill".
-     */
-    public static Set<ByteString> listEditedStems(AnalyzerKind analyzer, String word) {
-        if (!Analyzer.hasStemming(analyzer) || !word.chars().allMatch(letter -> letter >= 'a' && letter <= 'z')) {
-            return Set.of();
-        }
-        Set<ByteString> stems = new HashSet<>();
-        Consumer<String> addStem = edited -> {
-            if (!edited.isEmpty()) {
-                stems.add(Analyzer.stemToken(analyzer, ByteString.copyFromUtf8(edited)));
-            }
-        };
-        for (int index = 0; index <= word.length(); index++) {
-            String head = word.substring(0, index);
-            String tail = word.substring(index);
-            String shortTail = tail.isEmpty() ? "" : tail.substring(1);
-            addStem.accept(head + shortTail);
-            if (tail.length() > 1) {
-                addStem.accept(head + tail.charAt(1) + tail.charAt(0) + tail.substring(2));
-            }
-            for (char letter = 'a'; letter <= 'z'; letter++) {
-                addStem.accept(head + letter + tail);
-                addStem.accept(head + letter + shortTail);
-            }
-        }
-        return stems;
+    /** Returns {@code text} with the characters of each word that is a key of {@code corrections} replaced by its value, between spaces. */
+    public static String replaceWords(AnalyzerKind analyzer, String text, Map<ByteString, ByteString> corrections) {
+        int[] codePoints = text.codePoints().toArray();
+        StringBuilder result = new StringBuilder();
+        int[] copiedCount = {0};
+        Analyzer.locateTokens(
+                analyzer, ByteString.copyFromUtf8(text), () -> {}, (role, buffer, offset, length, start, end) -> {
+                    ByteString correction = role == TokenRole.WORD
+                            ? corrections.get(ByteString.copyFrom(buffer, offset, length))
+                            : null;
+                    if (correction != null) {
+                        // The ranges of words overlap if one ligature stands for several.
+                        result.append(new String(codePoints, copiedCount[0], Math.max(0, start - copiedCount[0])))
+                                .append(' ')
+                                .append(correction.toStringUtf8())
+                                .append(' ');
+                        copiedCount[0] = end;
+                    }
+                });
+        return result.append(new String(codePoints, copiedCount[0], codePoints.length - copiedCount[0]))
+                .toString();
     }
 }

@@ -2,7 +2,6 @@ package io.tidemark.broker.query;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.AnalyzerKind;
-import io.tidemark.api.proto.SpellingRequest;
 import io.tidemark.api.proto.TextConditions;
 import io.tidemark.api.proto.TextConditions.Match;
 import io.tidemark.text.TermMatcher;
@@ -64,8 +63,7 @@ public record ParsedQuery(
         return target == analyzer ? this : QueryParser.parseQuery(text, syntax, target);
     }
 
-    /** Returns the distinct words that {@code typos} may replace, in query order. Their indexes refer to {@link #terms}. */
-    public List<SpellingRequest.Word> listCorrectableWords() {
+    public CorrectableWords listCorrectableWords() {
         return QueryParser.listCorrectableWords(text, syntax, Objects.requireNonNull(analyzer));
     }
 

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,10 +97,10 @@ public final class QueryParser {
         return new QueryParser(syntax, analyzer, corrections).parseConditions(text);
     }
 
-    /** Returns the distinct words that {@code typos} may replace, in query order. Their indexes refer to the query's terms. */
-    static List<SpellingRequest.Word> listCorrectableWords(ByteString text, QuerySyntax syntax, AnalyzerKind analyzer) {
+    static CorrectableWords listCorrectableWords(ByteString text, QuerySyntax syntax, AnalyzerKind analyzer) {
         QueryParser parser = new QueryParser(syntax, analyzer, Map.of());
         boolean hasPrefix = parser.parseConditions(text).hasPrefix();
+        List<ByteString> spellings = parser.terms.addOmittedVariants();
         Map<String, Set<Integer>> termIndexesByWord = new LinkedHashMap<>();
         for (OrdinaryWord word : parser.ordinaryWords) {
             if (Typos.isCorrectable(analyzer, word.unstemmed().toStringUtf8())) {
@@ -110,23 +109,14 @@ public final class QueryParser {
                         .addAll(parser.terms.createClause(word.index()).getTermIndexesList());
             }
         }
-        return termIndexesByWord.entrySet().stream()
+        List<SpellingRequest.Word> words = termIndexesByWord.entrySet().stream()
                 .map(entry -> SpellingRequest.Word.newBuilder()
                         .setText(ByteString.copyFromUtf8(entry.getKey()))
                         .addAllTermIndexes(entry.getValue())
                         .setIsPrefix(hasPrefix && entry.getKey().equals(parser.lastOrdinaryWord.toStringUtf8()))
                         .build())
                 .toList();
-    }
-
-    /** Returns the text to embed. With corrections, that is its standard tokens, each replaced by its correction. */
-    private ByteString getEmbeddedText() {
-        ByteString text = ByteString.copyFromUtf8(embeddedText.toString());
-        return corrections.isEmpty()
-                ? text
-                : ByteString.copyFromUtf8(Analyzer.listTokens(AnalyzerKind.STANDARD, text).stream()
-                        .map(token -> corrections.getOrDefault(token, token).toStringUtf8())
-                        .collect(Collectors.joining(" ")));
+        return new CorrectableWords(words, spellings);
     }
 
     /** A query without terms has no hits, although the embedding's standard analyzer finds a token in a sign such as ™. */
@@ -175,7 +165,7 @@ public final class QueryParser {
         boolean hasConditions = !conditions.build().equals(TextConditions.getDefaultInstance());
         return createQuery(
                 utf8,
-                getEmbeddedText(),
+                ByteString.copyFromUtf8(embeddedText.toString()),
                 scoringTerms,
                 hasConditions ? conditions.setAnalyzer(analyzer).build() : null);
     }
@@ -217,7 +207,10 @@ public final class QueryParser {
     private void addPiece(String text, PieceKind kind) {
         addTokens(ByteString.copyFromUtf8(text), kind);
         if (kind != PieceKind.EXCLUDED) {
-            embeddedText.append(text).append(' ');
+            boolean isCorrected = kind == PieceKind.ORDINARY && !corrections.isEmpty();
+            embeddedText
+                    .append(isCorrected ? Typos.replaceWords(analyzer, text, corrections) : text)
+                    .append(' ');
         }
     }
 

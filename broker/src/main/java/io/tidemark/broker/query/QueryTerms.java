@@ -114,6 +114,13 @@ final class QueryTerms {
         return termIndexes.listTokens();
     }
 
+    /** Extends the result of {@link #finishTerms}, and later clauses, by the variants that it omitted. */
+    List<ByteString> addOmittedVariants() {
+        variants.forEach(termIndexes::addToken);
+        minorVariants.forEach(termIndexes::addToken);
+        return termIndexes.listTokens();
+    }
+
     int countWords() {
         return words.size();
     }

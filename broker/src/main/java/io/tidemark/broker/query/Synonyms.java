@@ -24,7 +24,7 @@ final class Synonyms {
     /** Each set includes its key. */
     private final Map<ByteString, Set<ByteString>> synonymsByToken = new TreeMap<>(TOKEN_ORDER);
 
-    private record Token(ByteString text, int start, int end) {}
+    private record Token(ByteString text, boolean isMinor, int start, int end) {}
 
     /** Throws {@code invalid_request} if an element is not one word, or has too many synonyms. */
     Synonyms(List<List<String>> groups, AnalyzerKind analyzer) {
@@ -48,15 +48,18 @@ final class Synonyms {
         return synonymsByToken.getOrDefault(token, Set.of());
     }
 
-    /** Several words, as in "e-mail", stand for the shortest variant that covers them all. */
+    /** Several words, as in "e-mail", stand for the shortest variant that covers them all, which is minor only if no other does. */
     private static ByteString analyzeWord(String text, AnalyzerKind analyzer) {
         List<Token> words = new ArrayList<>();
         List<Token> variants = new ArrayList<>();
         Analyzer.splitText(analyzer, ByteString.copyFromUtf8(text), (role, buffer, offset, length, start, end) -> {
-            if (role == TokenRole.WORD || role == TokenRole.VARIANT) {
+            if (role == TokenRole.WORD || role.isQueryVariant()) {
                 (role == TokenRole.WORD ? words : variants)
                         .add(new Token(
-                                Analyzer.stemToken(analyzer, ByteString.copyFrom(buffer, offset, length)), start, end));
+                                Analyzer.stemToken(analyzer, ByteString.copyFrom(buffer, offset, length)),
+                                role != TokenRole.VARIANT,
+                                start,
+                                end));
             }
         });
         if (words.size() == 1) {
@@ -65,8 +68,10 @@ final class Synonyms {
         return variants.stream()
                 .filter(variant -> variant.start() < words.getFirst().end()
                         && variant.end() > words.getLast().start())
+                .min(Comparator.comparing(Token::isMinor)
+                        .thenComparingInt(variant -> variant.text().size())
+                        .thenComparing(Token::text, TOKEN_ORDER))
                 .map(Token::text)
-                .min(Comparator.comparingInt(ByteString::size).thenComparing(TOKEN_ORDER))
                 .orElseThrow(() -> new TidemarkException(
                         ErrorCode.INVALID_REQUEST,
                         "'synonyms' has '" + text + "', which the collection's analyzer splits into " + words.size()

@@ -4,40 +4,45 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.SpellingRequest;
 import io.tidemark.api.proto.StatisticsRequest;
+import io.tidemark.api.proto.TextConditions;
 import io.tidemark.api.proto.WordCounts;
 import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.filter.PositionSet;
 import io.tidemark.index.io.ProtectedRead;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.block.BlockSnapshot;
+import io.tidemark.index.keyword.block.BlockTerms;
 import io.tidemark.index.keyword.condition.PrefixExpansion;
+import io.tidemark.index.keyword.condition.TextScan;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.PostingBuffer;
 import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.keyword.scan.BlockFilter;
 import io.tidemark.index.keyword.scan.SearchTimeout;
-import io.tidemark.index.keyword.term.EditMatcher;
+import io.tidemark.index.keyword.term.SimilarWords;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.work.WorkMeter;
-import io.tidemark.text.Typos;
+import io.tidemark.text.PrefixMatcher;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BitSetIterator;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link SpellingRequest}. Only the visible rows that pass its filter count, in the searched text fields. Not thread-safe. */
 public final class SpellingSearch {
-    private static final int MIN_TWO_EDIT_LENGTH = 8;
     private static final String STEP = "corrected 'typos'; retry, or raise it";
 
     private final StatisticsRequest request;
@@ -47,7 +52,7 @@ public final class SpellingSearch {
 
     /** @param view the snapshot of the searched text fields of {@code stored} */
     private record SearchedBlock(
-            Block stored, BlockSnapshot view, @Nullable BlockFilter filter) {}
+            Block stored, BlockSnapshot view, @Nullable BlockFilter filter, IntFunction<ByteString> textReader) {}
 
     private SpellingSearch(StatisticsRequest request, BooleanSupplier isAbandoned) {
         this.request = request;
@@ -65,7 +70,7 @@ public final class SpellingSearch {
         try (var _ = ProtectedRead.beginRead()) {
             return WorkMeter.runRead(isAbandoned, () -> {
                 for (PartitionSources<KeywordIndex> partition : partitions) {
-                    partition.sources().forEach(source -> search.addBlocks(source.index(), collectionId, snapshotTs));
+                    partition.sources().forEach(source -> search.addBlocks(source, collectionId, snapshotTs));
                 }
                 search.blocks.sort(Comparator.comparingInt(block -> -block.view().rowCount));
                 return request.getSpelling().getWordsList().stream()
@@ -75,8 +80,8 @@ public final class SpellingSearch {
         }
     }
 
-    private void addBlocks(KeywordIndex index, long collectionId, long snapshotTs) {
-        for (BlockSnapshot snapshot : index.captureBlocks(collectionId, snapshotTs)) {
+    private void addBlocks(PartitionSources.Source<KeywordIndex> source, long collectionId, long snapshotTs) {
+        for (BlockSnapshot snapshot : source.index().captureBlocks(collectionId, snapshotTs)) {
             if (snapshot.rowCount > 0) {
                 int fieldMask = request.getTextFieldMask();
                 BlockSnapshot view = fieldMask == TextFields.ALL_FIELDS ? snapshot : snapshot.selectFields(fieldMask);
@@ -87,7 +92,10 @@ public final class SpellingSearch {
                                 CompiledFilter.compileFilter(
                                         request.getSpelling().getFilter()))
                         : null;
-                blocks.add(new SearchedBlock(snapshot.block, view, filter));
+                IntFunction<ByteString> textReader = fieldMask == TextFields.ALL_FIELDS
+                        ? source.textReader()
+                        : row -> TextFields.selectFields(source.textReader().apply(row), fieldMask);
+                blocks.add(new SearchedBlock(snapshot.block, view, filter, textReader));
             }
         }
     }
@@ -96,9 +104,11 @@ public final class SpellingSearch {
         List<ByteString> spellings =
                 word.getTermIndexesList().stream().map(request::getTerms).toList();
         WordCounts.Builder counts = WordCounts.newBuilder()
-                .setIsPresent(hasAnyTerm(spellings) || (word.getIsPrefix() && hasPrefix(spellings.getFirst())));
+                .setIsPresent(hasAnyTerm(spellings)
+                        || (word.getIsPrefix() && hasPrefix(word.getText()))
+                        || (!word.getCandidateStem().isEmpty() && hasSimilarWord(word)));
         if (!counts.getIsPresent() && request.getSpelling().getListsCandidates()) {
-            countCandidates(word.getText().toStringUtf8(), spellings.getFirst())
+            countCandidates(word)
                     .forEach((term, count) -> counts.addCandidates(term).addDocumentCounts(count));
         }
         return counts.build();
@@ -131,22 +141,50 @@ public final class SpellingSearch {
                 }
             }
         }
+        PrefixMatcher matcher = new PrefixMatcher(TextConditions.newBuilder()
+                .setAnalyzer(request.getSpelling().getAnalyzer())
+                .setPrefix(prefix)
+                .build());
+        return hasMatchingText(matcher.listCandidateStems(), matcher::matchesText);
+    }
+
+    private boolean hasSimilarWord(SpellingRequest.Word word) {
+        SimilarWords similarWords = createSimilarWords(word);
+        return hasMatchingText(
+                List.of(word.getCandidateStem()), text -> similarWords.matchesText(text, word.getCandidateStem()));
+    }
+
+    private boolean hasMatchingText(List<ByteString> terms, Predicate<ByteString> condition) {
+        TermBatch keys = TermBatch.copyOf(terms);
+        for (SearchedBlock block : blocks) {
+            SearchTimeout.checkTimeout(isAbandoned, STEP);
+            if (TextScan.hasMatchingRow(
+                    BlockTerms.findTerms(block.view(), keys, block.textReader()), block.filter(), condition)) {
+                return true;
+            }
+        }
         return false;
     }
 
-    private Map<ByteString, Long> countCandidates(String word, ByteString term) {
-        EditMatcher matcher = new EditMatcher(
-                term.toStringUtf8(), word.codePointCount(0, word.length()) >= MIN_TWO_EDIT_LENGTH ? 2 : 1);
-        List<ByteString> distantStems = Typos.listEditedStems(
-                        request.getSpelling().getAnalyzer(), word)
-                .stream()
-                .filter(stem -> !matcher.matchesTerm(new BytesRef(stem.toByteArray())))
-                .toList();
+    private SimilarWords createSimilarWords(SpellingRequest.Word word) {
+        return new SimilarWords(
+                request.getSpelling().getAnalyzer(), word.getText().toStringUtf8());
+    }
+
+    private Map<ByteString, Long> countCandidates(SpellingRequest.Word word) {
+        List<SimilarWords.TermPattern> patterns = createSimilarWords(word).listPatterns();
         Map<ByteString, Long> counts = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
         for (SearchedBlock block : blocks) {
-            SearchTimeout.checkTimeout(isAbandoned, STEP);
-            List<ByteString> candidates = new ArrayList<>(distantStems);
-            block.stored().visitSimilarTerms(matcher, candidates::add);
+            Set<ByteString> terms = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
+            for (SimilarWords.TermPattern pattern : patterns) {
+                SearchTimeout.checkTimeout(isAbandoned, STEP);
+                block.stored().visitSimilarTerms(pattern.matcher(), term -> {
+                    if (pattern.filter().test(term)) {
+                        terms.add(term);
+                    }
+                });
+            }
+            List<ByteString> candidates = List.copyOf(terms);
             @Nullable
             Postings[] postings = block.view().block.findTerms(TermBatch.copyOf(candidates), block.view().ranges);
             for (int index = 0; index < candidates.size(); index++) {

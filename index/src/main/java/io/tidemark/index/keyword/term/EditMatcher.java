@@ -22,6 +22,16 @@ public final class EditMatcher {
         return matchesPrefixes(codePoints.length, decodeTerm(term, termCodePoints), maxEditCount);
     }
 
+    /** Returns more than the limit if {@code term} does not match. It has at most {@link Vocabulary#MAX_TERM_BYTES} bytes. */
+    int countEdits(BytesRef term) {
+        int termLength = decodeTerm(term, termCodePoints);
+        int editCount = maxEditCount;
+        while (editCount >= 0 && matchesPrefixes(codePoints.length, termLength, editCount)) {
+            editCount--;
+        }
+        return editCount + 1;
+    }
+
     /** Returns the number of code points. An ASCII term skips the general decoder. */
     static int decodeTerm(BytesRef term, int[] codePoints) {
         int union = 0;

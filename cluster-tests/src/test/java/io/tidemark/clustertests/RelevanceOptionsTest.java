@@ -7,13 +7,16 @@ import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.client.Analyzer;
 import io.tidemark.client.Boost;
 import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
+import io.tidemark.client.Facet;
 import io.tidemark.client.Filter;
 import io.tidemark.client.HighlightOptions;
 import io.tidemark.client.MatchMode;
 import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.SearchResponse;
+import io.tidemark.client.SearchResponse.FacetCount;
 import io.tidemark.client.Sort;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
@@ -208,6 +211,77 @@ class RelevanceOptionsTest {
                 nextPage.withSynonyms(List.of(List.of("a", "b"))))) {
             assertRefusal(changed, "belongs to a different search");
         }
+    }
+
+    @Test
+    void boostRaisesANegativeScore() {
+        client.createCollection("negative", CollectionSettings.DEFAULT.withVectorDimensions(2));
+        long commitTs = client.write(
+                "negative",
+                WriteRequest.ofUpserts(List.of(
+                        new Document("normal", "", Map.of()).withVector(DenseVector.of(-3, 4)),
+                        new Document("urgent", "", Map.of("urgent", true)).withVector(DenseVector.of(-4, 3)))));
+
+        SearchResponse response = client.search(
+                "negative",
+                createSearch("")
+                        .withMode(SearchMode.VECTOR)
+                        .withVector(DenseVector.of(1, 0))
+                        .withMinTs(commitTs)
+                        .withBoosts(List.of(new Boost.Conditional(new Filter.Equal("urgent", true), 3))));
+
+        assertThat(response.hits())
+                .map(hit -> hit.id() + " " + hit.score())
+                .containsExactly("urgent -0.2", "normal -0.6");
+    }
+
+    @Test
+    void intervalsStayApartAndInOrderAlthoughTheirBoundsRoundToOneDouble() {
+        long base = 1_800_000_000_000_000_000L;
+        client.createCollection("intervals", CollectionSettings.DEFAULT);
+        List<Long> offsets = List.of(3L, 4L, 5L, 8L, 8L, 9L, 13L);
+        long commitTs = client.write(
+                "intervals",
+                WriteRequest.ofUpserts(IntStream.range(0, offsets.size())
+                        .mapToObj(id -> new Document("d-" + id, "kettle", Map.of("time", base + offsets.get(id))))
+                        .toList()));
+
+        SearchResponse response = client.search(
+                "intervals", createSearch("kettle").withMinTs(commitTs).plusFacet(new Facet("time", 2.5)));
+
+        assertThat(response.facets())
+                .containsEntry(
+                        "time",
+                        List.of(
+                                new FacetCount(1.8e18, 2),
+                                new FacetCount(base + 5, 1),
+                                new FacetCount(1.8e18, 3),
+                                new FacetCount(1.8e18, 1)));
+    }
+
+    @Test
+    void collapsedSortRefusesOnlyThePageThatDependsOnTwoLongValues() {
+        client.createCollection("long-values", CollectionSettings.DEFAULT);
+        long commitTs = client.write(
+                "long-values",
+                WriteRequest.ofUpserts(IntStream.range(10, 32)
+                        .mapToObj(id -> new Document(
+                                "d-" + id,
+                                "kettle",
+                                Map.of("article", id, "title", (id < 30 ? "a" : "z".repeat(5_000)) + id)))
+                        .toList()));
+        SearchRequest request = createSearch("kettle")
+                .withMode(SearchMode.KEYWORD)
+                .withMinTs(commitTs)
+                .withCollapse("article")
+                .withSort(Sort.ascending("title"));
+
+        List<SearchResponse> pages = readPages("long-values", request, 2);
+
+        assertThat(pages).map(page -> page.hits().getLast().id()).containsExactly("d-19", "d-29");
+        assertThatThrownBy(() -> client.search(
+                        "long-values", request.withCursor(pages.getLast().nextCursor())))
+                .hasMessageContaining("cannot order documents 'd-30' and 'd-31'");
     }
 
     private static void assertRefusal(SearchRequest request, String message) {

@@ -7,17 +7,21 @@ import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.client.Analyzer;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.Document;
+import io.tidemark.client.Filter;
 import io.tidemark.client.Highlight;
 import io.tidemark.client.HighlightOptions;
 import io.tidemark.client.Hit;
 import io.tidemark.client.MatchMode;
 import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SearchResponse;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -234,6 +238,123 @@ class TextMatchingTest {
         writeCollection(standard, "text");
         client.createCollection(collection);
         assertThat(client.getCollection(collection).analyzer()).isEqualTo(Analyzer.STANDARD);
+    }
+
+    /** Commas separate the documents. The hits are ids in ascending order. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ENGLISH              | settings,need,need,see,see | seetings   | false | set     | 0
+            MULTILINGUAL_ENGLISH | settings,need,need,see,see | seetings   | false | set     | 0
+            MULTILINGUAL_ENGLISH | need,meet                  | meetinsg   | false |         |
+            MULTILINGUAL_ENGLISH | meetings,meet,need         | meetinsg   | false | meet    | 0 1
+            MULTILINGUAL_ENGLISH | connections                | conectionz | false | connect | 0
+            MULTILINGUAL_ENGLISH | orders,word,word           | ordes      | false | order   | 0
+            MULTILINGUAL_ENGLISH | refund                     | refuned    | true  | refund  | 0
+            ENGLISH              | card                       | cars       | true  | card    | 0
+            MULTILINGUAL_ENGLISH | running,run                | runn       | true  |         | 0
+            ENGLISH              | cancellation,cancel        | cancellat  | true  |         | 0
+            MULTILINGUAL_ENGLISH | run                        | runn       | true  | run     | 0
+            """)
+    void typosCompareWholeWordsAlthoughTheIndexHasStems(
+            Analyzer analyzer, String texts, String query, boolean isPrefix, String correction, String ids) {
+        writeCollection(CollectionSettings.DEFAULT.withAnalyzer(analyzer), texts.split(",", -1));
+
+        SearchResponse response =
+                client.search(collection, createRequest(query).withTypos(true).withPrefix(isPrefix));
+
+        assertThat(response.corrections()).isEqualTo(correction == null ? Map.of() : Map.of(query, correction));
+        assertThat(response.hits().stream().map(Hit::id).sorted().collect(Collectors.joining(" ")))
+                .isEqualTo(Objects.toString(ids, ""));
+    }
+
+    @Test
+    void typosConfirmAStemOnlyInTheSearchedFieldsOfDocumentsThatPassTheFilter() {
+        collection = "confirmed-stems";
+        client.createCollection(
+                collection,
+                CollectionSettings.DEFAULT
+                        .withAnalyzer(Analyzer.ENGLISH)
+                        .withTextFields(Map.of("subject", 1, "notes", 1)));
+        commitTs = client.write(
+                collection,
+                WriteRequest.ofUpserts(List.of(
+                        Document.ofTexts("a", Map.of("subject", "meet", "notes", "meetings"), Map.of("team", 1)),
+                        Document.ofTexts("b", Map.of("subject", "meetings"), Map.of("team", 2)))));
+        SearchRequest request = createRequest("meetinsg").withTypos(true).withFilter(new Filter.Equal("team", 1));
+
+        assertThat(client.search(collection, request).corrections()).isEqualTo(Map.of("meetinsg", "meet"));
+        assertThat(client.search(collection, request.withSearchFields(List.of("subject")))
+                        .corrections())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Müller, Mueller, Miller", "Søren, Soeren, Siren"})
+    void typosKeepAWordOfALongQueryWhoseMinorVariantADocumentHas(String word, String variant, String neighbour) {
+        String text = "refund for the broken kettle of ";
+        writeCollection(CollectionSettings.DEFAULT, text + variant, text + neighbour, text + neighbour);
+
+        assertThat(client.search(collection, createRequest(text + word).withTypos(true))
+                        .corrections())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '`',
+            value = {
+                "παραγγελία, παραγελία, παραγγελια",
+                "przesyłka, przsyłka, przesylka",
+                "платёж, плтёж, платеж",
+                "doesnt, dosen't, doesnt"
+            })
+    void embeddingHasTheCorrectionInPlaceOfTheTypedWord(String word, String typo, String correction) {
+        writeCollection(CollectionSettings.DEFAULT, "😀 счёт " + word + " now");
+
+        List<Hit> expected =
+                searchHits(createRequest("😀 счёт " + correction + ", now").withMode(SearchMode.HYBRID));
+        List<Hit> hits = searchHits(createRequest("😀 счёт " + typo + ", now")
+                .withMode(SearchMode.HYBRID)
+                .withTypos(true));
+
+        assertThat(hits.getFirst().vector())
+                .isNotNull()
+                .isEqualTo(expected.getFirst().vector());
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '`',
+            value = {"O'Brien, obrian", "driver’s, chauffeur"})
+    void synonymMayHaveAnApostrophe(String word, String synonym) {
+        writeCollection(CollectionSettings.DEFAULT, word + " Street", synonym);
+
+        for (String query : List.of(word, synonym)) {
+            assertThat(searchHits(createRequest(query)
+                            .withMatch(MatchMode.ALL)
+                            .withSynonyms(List.of(List.of(word, synonym)))))
+                    .map(Hit::id)
+                    .containsExactlyInAnyOrder("0", "1");
+        }
+    }
+
+    @Test
+    void highlightsPreferTheRareTermInEveryMode() {
+        writeCollection(
+                CollectionSettings.DEFAULT,
+                "The parcel came late and wet. ".repeat(3) + "My kettle leaks.",
+                "the lid",
+                "the cable",
+                "the box");
+
+        for (SearchMode mode : SearchMode.values()) {
+            assertThat(searchHits(
+                            createRequest("the kettle").withMode(mode).withHighlight(new HighlightOptions(1, 20))))
+                    .filteredOn(hit -> hit.id().equals("0"))
+                    .singleElement()
+                    .satisfies(hit ->
+                            assertThat(markMatches(hit.highlights().getFirst())).contains("[kettle]"));
+        }
     }
 
     private void writeCollection(CollectionSettings settings, String... texts) {

@@ -13,6 +13,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CursorCodecTest {
     private final Random random = new Random(1);
@@ -46,6 +48,28 @@ class CursorCodecTest {
                 "{\"query\": \"late refund\", \"mode\": \"keyword\", \"match\": \"all\", \"limit\": 3}",
                 "AQAAAAAAAAABAAAAAAAAAAIAAAAAAAAAAwAAAAAAAAAESOy8i0OveY4AAAAAAAAACgAAAA"
                         + "AAAAAAAAAABghGGgIeFD_AAAB0LTHSdWZx8OUP4zgOc1nNosOh");
+    }
+
+    /** The token has the format and the revision of release 0.6.0. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "typos": true                                                     | true
+            "mode": "vector", "boosts": [{"filter": {"field": "a", "eq": 1}}] | true
+            "boosts": [{"filter": {"field": "a", "eq": 1}}]                   | false
+            "mode": "vector", "collapse": "a"                                 | false
+            "phrases": true                                                   | false
+            """)
+    void expiresOnlyTheCursorsOfRelease060WhoseRankingChanged(String options, boolean isExpired) {
+        String token = "IQAAAAAAAAABAAAAAAAAAAIAAAAAAAAAAwAAAAAAAAAE05-fr-x7k-UAAAAAAAAACgAAAA"
+                + "AAAAAAAAAABghGGgIeFD_AAAB0LTFBRFCmz4DBEN-QOdFUOqAN";
+        SearchRequest request =
+                ReadParser.parseSearch(("{\"query\": \"a\", " + options + "}").getBytes(StandardCharsets.UTF_8));
+
+        if (isExpired) {
+            assertThatThrownBy(() -> codec.decodeCursor(token, request)).hasMessageContaining("an earlier release");
+        } else {
+            assertThat(codec.decodeCursor(token, request).offset()).isEqualTo(10);
+        }
     }
 
     private void assertContinuesSearch(String requestBody, String token) {

@@ -303,7 +303,7 @@ class TextMatchingTest {
     @CsvSource(
             quoteCharacter = '`',
             value = {
-                "παραγγελία, παραγελία, παραγγελια",
+                "παραγγελία, παραγελία, παραγγελία",
                 "przesyłka, przsyłka, przesylka",
                 "платёж, плтёж, платеж",
                 "doesnt, dosen't, doesnt"

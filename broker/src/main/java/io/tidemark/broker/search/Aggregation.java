@@ -3,6 +3,7 @@ package io.tidemark.broker.search;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.FacetLimits;
+import io.tidemark.api.IntervalBounds;
 import io.tidemark.api.Numbers;
 import io.tidemark.api.SortKey;
 import io.tidemark.api.proto.Facet;
@@ -29,7 +30,8 @@ public record Aggregation(
     private static final Comparator<FacetCount> FACET_ORDER =
             Comparator.comparingLong(FacetCount::count).reversed().thenComparing(FacetCount::value, VALUE_ORDER);
 
-    public record FacetCount(Value value, long count) {}
+    /** @param isBound whether {@code value} is one of {@link IntervalBounds} */
+    public record FacetCount(Value value, boolean isBound, long count) {}
 
     /** {@code facets} iterates in the order of the request. */
     public record Counts(OptionalLong matchCount, Map<String, List<FacetCount>> facets) {
@@ -47,12 +49,15 @@ public record Aggregation(
                     FacetMerger.parseFacet(index < hits.getFacetsCount() ? hits.getFacets(index) : ByteString.EMPTY);
             String field = facetFields.get(index);
             Stream<FacetCount> counts = IntStream.range(0, facet.getValuesCount())
-                    .mapToObj(i -> new FacetCount(facet.getValues(i), facet.getCounts(i)));
+                    .mapToObj(i ->
+                            new FacetCount(facet.getValues(i), facetIntervals.containsKey(field), facet.getCounts(i)));
             if (facetIntervals.containsKey(field)) {
                 FacetLimits.checkIntervals(field, facet.getValuesCount());
                 facets.put(
                         field,
-                        counts.sorted(Comparator.comparing(FacetCount::value, VALUE_ORDER))
+                        counts.map(count -> Map.entry(IntervalBounds.decodeBound(count.value()), count))
+                                .sorted(Map.Entry.comparingByKey())
+                                .map(Map.Entry::getValue)
                                 .toList());
             } else {
                 facets.put(field, counts.collect(Comparators.least(facetLimit, FACET_ORDER)));

@@ -33,6 +33,10 @@ final class CollapsedHits {
         return hits;
     }
 
+    boolean hasHitWithoutValue(ByteString id) {
+        return ids.contains(id);
+    }
+
     /** A hit may be offered again. */
     void offerHit(RankedHit hit, StoredDocument document) {
         List<Value> hitValues = HitAttributes.listValues(document, field);

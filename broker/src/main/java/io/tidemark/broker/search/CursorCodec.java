@@ -30,8 +30,8 @@ final class CursorCodec {
     /** Set in the format if the epoch id follows the snapshot, as it does since release 0.7.0. */
     private static final int EPOCH_FLAG = 8;
 
-    /** The high bits of the format byte: 0 through release 0.4.0, and 1 in 0.5.0. */
-    private static final int REVISION = 2;
+    /** The high bits of the format byte: 0 through release 0.4.0, 1 in 0.5.0, and 2 in 0.6.0. */
+    private static final int REVISION = 3;
 
     private static final int FORMAT_BIT_COUNT = 4;
 
@@ -151,6 +151,11 @@ final class CursorCodec {
     /** Returns the revision in which the hits of {@code request} last changed. */
     private static int getMinRevision(SearchRequest request) {
         QuerySyntax syntax = request.syntax();
+        if (syntax.correctsTypos()
+                || (request.mode() == SearchMode.VECTOR
+                        && !request.reranking().boosts().isEmpty())) {
+            return 3;
+        }
         boolean hasPhrases = syntax.hasPhrases() || syntax.hasExclusions();
         boolean hasZeroWeight =
                 request.weights().keyword() == 0 || request.weights().vector() == 0;

@@ -109,7 +109,7 @@ public final class DocumentService {
         return opener.retryAfterDrop(name, deadline, () -> {
             try (SnapshotRead read = opener.openRead(name, snapshot, LANES, /* isExpensive= */ false, deadline)) {
                 long documentCount =
-                        read.computeStatistics(TextFields.ALL_FIELDS).getDocumentCount();
+                        read.computeStatistics(TextFields.ALL_FIELDS, List.of()).getDocumentCount();
                 return new DocumentCount(read.getCollection(), read.getSnapshotTs(), documentCount);
             }
         });

@@ -19,6 +19,7 @@ final class HybridRanking {
     private final SnapshotRead read;
     private final SearchRequest request;
     private final List<LaneHit> vectorHits;
+    private final boolean omitsNeighbours;
     /** Null if no text condition restricts the vector lane. */
     private final @Nullable ConditionalVectorRanking conditionalRanking;
 
@@ -31,7 +32,7 @@ final class HybridRanking {
         // The surplus saves further rounds unless the conditions reject over half of the neighbours.
         int neighbourCount = hasConditions ? 2 * window : window;
         FieldCheck fieldCheck = FieldCheck.fromRequest(request);
-        LaneRanking vectorRanking = startRanking(Lane.VECTOR, neighbourCount, knownStatistics);
+        LaneRanking vectorRanking = startRanking(request, Lane.VECTOR, neighbourCount, knownStatistics);
         keywordRanking = new LaneRanking(
                         read,
                         request,
@@ -44,6 +45,7 @@ final class HybridRanking {
                 .awaitResult();
         unknownFields = fieldCheck.checkFields(keywordRanking.fieldTypes(), read.getSnapshotTs());
         LaneRanking.Result neighbours = vectorRanking.awaitResult();
+        omitsNeighbours = !hasConditions && neighbours.omitsMatches();
         if (hasConditions) {
             ConditionQueries queries =
                     new ConditionQueries(read, request, keywordRanking, vectorRanking.getVectorRequest());
@@ -67,18 +69,26 @@ final class HybridRanking {
 
     /** A match below one lane's window may be in the fused list through the other lane, so this looks past them all. */
     private boolean hasUnrankedMatch(Lane lane, double weight, List<LaneHit> laneHits) {
-        if (weight == 0 || laneHits.size() < request.rankWindow()) {
+        boolean isLaneComplete = laneHits.size() < request.rankWindow() && !(lane == Lane.VECTOR && omitsNeighbours);
+        if (weight == 0 || isLaneComplete) {
             return false;
         }
         Set<ByteString> fusedIds = fusedHits.stream().map(RankedHit::id).collect(Collectors.toSet());
         if (lane == Lane.VECTOR && conditionalRanking != null) {
             return conditionalRanking.mayHaveOtherMatch(fusedIds);
         }
-        return startRanking(lane, fusedIds.size() + 1, keywordRanking.statistics()).awaitResult().hits().stream()
-                .anyMatch(hit -> !fusedIds.contains(hit.id()));
+        int hitCount = fusedIds.size() + 1;
+        LaneRanking.Result result = startRanking(request, lane, hitCount, keywordRanking.statistics())
+                .awaitResult();
+        if (result.hits().size() < hitCount && result.omitsMatches()) {
+            // The keyword lane may have found the omitted documents.
+            result = startRanking(request.withExact(), lane, hitCount, keywordRanking.statistics())
+                    .awaitResult();
+        }
+        return result.hits().stream().anyMatch(hit -> !fusedIds.contains(hit.id()));
     }
 
-    private LaneRanking startRanking(Lane lane, int hitCount, Statistics statistics) {
-        return new LaneRanking(read, request, lane, hitCount, null, statistics, Aggregation.NONE, List.of());
+    private LaneRanking startRanking(SearchRequest search, Lane lane, int hitCount, Statistics statistics) {
+        return new LaneRanking(read, search, lane, hitCount, null, statistics, Aggregation.NONE, List.of());
     }
 }

@@ -181,6 +181,10 @@ public final class ReadOpener {
         }
     }
 
+    Collection getCollection(String name, Deadline deadline) {
+        return collections.getCollection(name, deadline);
+    }
+
     long findEpochId(SnapshotRead read) {
         return Epochs.findEpochId(view.getEpochHistory(), read.getSnapshotTs());
     }

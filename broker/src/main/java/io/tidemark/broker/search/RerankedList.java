@@ -99,8 +99,9 @@ final class RerankedList {
         List<FetchedHit> window = new ArrayList<>(hits.size());
         for (FetchedHit fetched : fetchHits(hits)) {
             RankedHit hit = fetched.hit();
-            float score = (float) (hit.score()
-                    * HitAttributes.computeMultiplier(request.reranking().boosts(), fetched.document()));
+            double multiplier =
+                    HitAttributes.computeMultiplier(request.reranking().boosts(), fetched.document());
+            float score = (float) (hit.score() < 0 ? hit.score() / multiplier : hit.score() * multiplier);
             window.add(new FetchedHit(
                     new RankedHit(hit.id(), hit.commitTs(), score, hit.keyword(), hit.vector()), fetched.document()));
         }
@@ -192,23 +193,47 @@ final class RerankedList {
                                 FIRST_ROUND_PAGE_COUNT * collapsed.getHits().size()))) {
             LaneRanking.Result result =
                     rankLane(request.withFilter(collapsed.excludeKeptValues(request.filter())), lane, size + 1, after);
-            PageRanking.checkSortKeys(result.hits());
             List<RankedHit> hits = convertHits(lane, result.hits(), size);
             List<StoredDocument> documents = fetchAttributes(
                     hits, new Reranking(List.of(), request.reranking().collapseField()));
             for (int index = 0; index < hits.size() && collapsed.getHits().size() < requiredCount; index++) {
-                int rank = rankOffset + collapsed.getHits().size() + 1;
+                int keptCount = collapsed.getHits().size();
+                int rank = rankOffset + keptCount + 1;
                 LaneHit hit = result.hits().get(index);
                 collapsed.offerHit(
                         RankedHit.fromLane(lane, hit, rank, computeContinuedScore(hit, rank)), documents.get(index));
+                // Neither a dropped hit nor the one past the page decides the page's order.
+                if (collapsed.getHits().size() > keptCount && keptCount + 1 < requiredCount) {
+                    PageRanking.checkSortKeys(result.hits()
+                            .subList(index, Math.min(index + 2, result.hits().size())));
+                }
             }
             if (result.hits().size() <= size) {
-                if (result.omitsMatches()) {
-                    omitsMatches = () -> true;
+                // Eligibility depends on the filter, so a round's flag does not cover the documents before its start.
+                if (lane == Lane.VECTOR && !request.exact() && (after != null || result.omitsMatches())) {
+                    omitsMatches = () -> hasOmittedNeighbour(collapsed);
                 }
                 return;
             }
             after = result.hits().get(size - 1).toSearchAfter();
+        }
+    }
+
+    /** Returns whether an exact search finds a document that is not in the ended list and shares no value with it. */
+    private boolean hasOmittedNeighbour(CollapsedHits collapsed) {
+        SearchRequest search = request.withFilter(collapsed.excludeKeptValues(request.filter()))
+                .withExact();
+        SearchAfter after = null;
+        while (true) {
+            List<LaneHit> hits =
+                    rankLane(search, Lane.VECTOR, MAX_ROUND_SIZE, after).hits();
+            if (!hits.stream().allMatch(hit -> collapsed.hasHitWithoutValue(hit.id()))) {
+                return true;
+            }
+            if (hits.size() < MAX_ROUND_SIZE) {
+                return false;
+            }
+            after = hits.getLast().toSearchAfter();
         }
     }
 

@@ -3,18 +3,22 @@ package io.tidemark.broker.search;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Sort;
 import io.tidemark.api.proto.TextConditions.Match;
+import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.catalog.ClientVectors;
 import io.tidemark.broker.catalog.CollectionTextFields;
 import io.tidemark.broker.query.ParsedQuery;
 import io.tidemark.broker.query.QuerySyntax;
 import io.tidemark.broker.snapshot.SnapshotRequest;
+import io.tidemark.query.Deadline;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,13 +63,27 @@ public record SearchRequest(
         return !searchFields.isEmpty() && vector.isEmpty();
     }
 
+    /** Returns true if this search is a listing unless its query has a term. */
+    boolean canBeListing() {
+        return syntax.match() == Match.FILTER && vector.isEmpty();
+    }
+
+    /** Runs {@code parser}, which analyzes the query and the synonyms, on a thread that suits their size. */
+    <T> T runParser(String collectionName, Deadline deadline, Supplier<T> parser) {
+        int size = query().size();
+        for (List<String> group : syntax.synonyms()) {
+            size += group.stream().mapToInt(String::length).sum();
+        }
+        return LargeRequestParser.parseText(collectionName, size, deadline, parser);
+    }
+
     /**
      * Checks this search against the collection's settings, and returns it in the collection's tokens. A listing, which has
      * neither terms nor a vector to rank by, becomes a keyword search, so that no rank window ends it. It loses its boosts, because its scores are 0.
      */
     public SearchRequest bindCollection(Collection collection) {
         ParsedQuery boundQuery = parsedQuery.applyAnalyzer(collection.getAnalyzer());
-        boolean isListing = syntax.match() == Match.FILTER && boundQuery.terms().isEmpty() && vector.isEmpty();
+        boolean isListing = canBeListing() && boundQuery.terms().isEmpty();
         SearchMode boundMode = isListing ? SearchMode.KEYWORD : mode;
         if (!vector.isEmpty()) {
             ClientVectors.checkLength("vector", vector, collection);
@@ -106,14 +124,22 @@ public record SearchRequest(
     }
 
     SearchRequest withFilter(@Nullable Filter newFilter) {
-        return copyWith(parsedQuery, newFilter);
+        return copyWith(parsedQuery, newFilter, exact);
+    }
+
+    SearchRequest withExact() {
+        return copyWith(parsedQuery, filter, /* isExact= */ true);
+    }
+
+    SearchRequest applyAnalyzer(AnalyzerKind analyzer) {
+        return copyWith(parsedQuery.applyAnalyzer(analyzer), filter, exact);
     }
 
     SearchRequest applyCorrections(Map<ByteString, ByteString> corrections) {
-        return copyWith(parsedQuery.applyCorrections(corrections), filter);
+        return copyWith(parsedQuery.applyCorrections(corrections), filter, exact);
     }
 
-    private SearchRequest copyWith(ParsedQuery newQuery, @Nullable Filter newFilter) {
+    private SearchRequest copyWith(ParsedQuery newQuery, @Nullable Filter newFilter, boolean isExact) {
         return new SearchRequest(
                 newQuery,
                 syntax,
@@ -127,7 +153,7 @@ public record SearchRequest(
                 weights,
                 limit,
                 rankWindow,
-                exact,
+                isExact,
                 response,
                 snapshot,
                 timeoutMs,

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
@@ -36,11 +37,16 @@ public final class SearchService {
         return opener.retryAfterDrop(name, deadline, () -> searchOnce(name, request, deadline, memory));
     }
 
-    private SearchPage searchOnce(String name, SearchRequest request, Deadline deadline, Reservation memory) {
-        StageTimer timer = new StageTimer(request.response().explains(), deadline.arrivalNanos());
+    private SearchPage searchOnce(String name, SearchRequest unparsedRequest, Deadline deadline, Reservation memory) {
+        StageTimer timer = new StageTimer(unparsedRequest.response().explains(), deadline.arrivalNanos());
+        // The lanes of a listing depend on its terms. Other queries are parsed after admission.
+        boolean canBeListing = unparsedRequest.mode() == SearchMode.HYBRID && unparsedRequest.canBeListing();
+        SearchRequest request = canBeListing ? parseQuery(name, unparsedRequest, deadline) : unparsedRequest;
         timer.finishStage("parse");
         long queryDigest = CursorCodec.computeQueryDigest(name, request);
-        List<Lane> lanes = (request.omitsVectorLane() ? SearchMode.KEYWORD : request.mode()).getRequiredLanes();
+        boolean omitsVectorLane =
+                request.omitsVectorLane() || (canBeListing && request.terms().isEmpty());
+        List<Lane> lanes = (omitsVectorLane ? SearchMode.KEYWORD : request.mode()).getRequiredLanes();
         if (request.cursor() != null) {
             Cursor cursor = codec.decodeCursor(request.cursor(), request);
             cursor.checkRequest(queryDigest, request.snapshot());
@@ -62,6 +68,11 @@ public final class SearchService {
                     read, opener.findEpochId(read), view.getLatestCut().getManifestVersion(), expiresTs, queryDigest);
             return readPage(read, request, start, deadline, memory, timer);
         }
+    }
+
+    private SearchRequest parseQuery(String name, SearchRequest request, Deadline deadline) {
+        AnalyzerKind analyzer = opener.getCollection(name, deadline).getAnalyzer();
+        return request.runParser(name, deadline, () -> request.applyAnalyzer(analyzer));
     }
 
     /** Returns true if the readers must visit all rows or all matches. */
@@ -94,11 +105,9 @@ public final class SearchService {
                 .fetchDocuments(Lists.transform(hits, RankedHit::id), memory);
         checkDocuments(hits, documents, position.snapshotTs());
         timer.finishStage("fetch");
+        Statistics statistics = completeStatistics(read, request, ranking.statistics());
         List<HitAnnotation> annotations = HitAnnotator.annotateHits(
-                read.getCollection().getName(), request, ranking.statistics(), hits, documents, deadline, memory);
-        Statistics statistics = options.explains() && ranking.statistics().getDocumentCount() == 0
-                ? read.computeStatistics(request.textFieldMask())
-                : ranking.statistics();
+                read.getCollection().getName(), request, statistics, hits, documents, deadline, memory);
         timer.finishStage("annotate");
         return new SearchPage(
                 position.snapshotTs(),
@@ -113,6 +122,18 @@ public final class SearchService {
                 options.explains() ? new SearchPage.Explanation(statistics, timer.getStageNanos()) : null,
                 ranking.next() == null ? null : codec.encodeCursor(ranking.next()),
                 ranking.isWindowExhausted());
+    }
+
+    /** Highlights and explanations need statistics even if no keyword score did. */
+    private static Statistics completeStatistics(SnapshotRead read, SearchRequest request, Statistics known) {
+        ResponseOptions options = request.response();
+        if (options.highlight() != null
+                && known.getDocumentFrequenciesCount() != request.terms().size()) {
+            return read.computeStatistics(request.textFieldMask(), request.terms());
+        }
+        return options.explains() && known.getDocumentCount() == 0
+                ? read.computeStatistics(request.textFieldMask(), List.of())
+                : known;
     }
 
     private static PageRanking rankPage(SnapshotRead read, SearchRequest request, Cursor position, Reservation memory) {

@@ -156,13 +156,8 @@ final class SnapshotRead implements AutoCloseable {
         return parseQuery(request, () -> request.bindCollection(collection));
     }
 
-    /** Runs {@code parser}, which analyzes the query and the synonyms of {@code request}, on a thread that suits their size. */
     <T> T parseQuery(SearchRequest request, Supplier<T> parser) {
-        int size = request.query().size();
-        for (List<String> group : request.syntax().synonyms()) {
-            size += group.stream().mapToInt(String::length).sum();
-        }
-        return LargeRequestParser.parseText(collection.getName(), size, deadline, parser);
+        return request.runParser(collection.getName(), deadline, parser);
     }
 
     /** Blocks until the queries so far may have responses of any size. */
@@ -190,12 +185,14 @@ final class SnapshotRead implements AutoCloseable {
     }
 
     /** Returns the document count and the total length of the selected text fields. */
-    Statistics computeStatistics(int textFieldMask) {
+    Statistics computeStatistics(int textFieldMask, List<ByteString> terms) {
         return startQuery(
                         Lane.KEYWORD,
                         partitions,
                         ReaderRequest.newBuilder()
-                                .setStatistics(StatisticsRequest.newBuilder().setTextFieldMask(textFieldMask)))
+                                .setStatistics(StatisticsRequest.newBuilder()
+                                        .setTextFieldMask(textFieldMask)
+                                        .addAllTerms(terms)))
                 .awaitResult()
                 .getStatistics();
     }

@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
-/** A search multiplies each score in its rank window by 1 plus the sum of each boost's {@code weight} times its factor. */
+/** A search multiplies each score in its rank window by 1 plus the sum of each boost's {@code weight} times its factor. It divides a negative one. */
 public sealed interface Boost {
     /** The factor halves with each {@code halfLife} between {@code origin} and the number in {@code field}. */
     record Decay(String field, double origin, double halfLife, double weight) implements Boost {}

@@ -1,7 +1,7 @@
 package io.tidemark.index.facet;
 
 import io.tidemark.api.FacetLimits;
-import io.tidemark.api.SortKey;
+import io.tidemark.api.IntervalBounds;
 import io.tidemark.api.proto.Facet;
 import io.tidemark.api.proto.Value;
 import io.tidemark.index.attribute.AttributeTerms;
@@ -40,7 +40,7 @@ final class IntervalCounter implements RowCounter {
     /** 0 if the width is a decimal. */
     private final long integerWidth;
 
-    private final Map<SortKey, Interval> intervalsByStart = new TreeMap<>(SortKey.getOrder(true));
+    private final Map<BigDecimal, Interval> intervalsByStart = new TreeMap<>();
 
     // A direct-mapped cache of intervalsByStart, by the number of the interval.
     private final long[] cachedNumbers = new long[CACHE_SIZE];
@@ -152,12 +152,7 @@ final class IntervalCounter implements RowCounter {
 
     private Interval findByExactNumber(BigDecimal number) {
         WorkMeter.recordWork(EXACT_DIVISION_WORK);
-        BigDecimal start = number.multiply(width);
-        long integer = start.longValue();
-        SortKey key = start.compareTo(BigDecimal.valueOf(integer)) == 0
-                ? SortKey.ofInteger(integer)
-                : SortKey.ofDecimal(Math.max(-Double.MAX_VALUE, start.doubleValue()));
-        Interval interval = intervalsByStart.computeIfAbsent(key, _ -> new Interval());
+        Interval interval = intervalsByStart.computeIfAbsent(number.multiply(width), _ -> new Interval());
         FacetLimits.checkIntervals(field, intervalsByStart.size());
         return interval;
     }
@@ -165,8 +160,8 @@ final class IntervalCounter implements RowCounter {
     @Override
     public Facet toFacet(Runnable deadlineCheck) {
         Facet.Builder facet = Facet.newBuilder().setField(field);
-        intervalsByStart.forEach(
-                (start, interval) -> facet.addValues(start.toNumber()).addCounts(interval.rowCount));
+        intervalsByStart.forEach((start, interval) ->
+                facet.addValues(IntervalBounds.encodeBound(start)).addCounts(interval.rowCount));
         return facet.build();
     }
 }

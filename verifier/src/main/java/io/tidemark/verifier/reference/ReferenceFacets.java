@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,19 +18,20 @@ final class ReferenceFacets {
     private ReferenceFacets() {}
 
     static List<FacetCount> countValues(Stream<DocumentVersion> matches, Facet facet, int limit) {
-        Comparator<FacetCount> valueOrder = Comparator.comparing(FacetCount::value, ReferenceFacets::compareValues);
         return matches
                 .flatMap(version -> streamValues(version.attributes().get(facet.field()), facet.interval()))
                 .collect(Collectors.groupingBy(value -> value, Collectors.counting()))
                 .entrySet()
                 .stream()
-                .map(entry -> new FacetCount(entry.getKey(), entry.getValue()))
                 .sorted(
                         facet.interval() != null
-                                ? valueOrder
-                                : Comparator.comparingLong(FacetCount::count)
+                                ? Comparator.comparing(entry -> (BigDecimal) entry.getKey())
+                                : Map.Entry.<Object, Long>comparingByValue()
                                         .reversed()
-                                        .thenComparing(valueOrder))
+                                        .thenComparing(Map.Entry::getKey, ReferenceFacets::compareValues))
+                .map(entry -> new FacetCount(
+                        entry.getKey() instanceof BigDecimal start ? convertToClientValue(start) : entry.getKey(),
+                        entry.getValue()))
                 .limit(facet.interval() != null ? Long.MAX_VALUE : limit)
                 .toList();
     }
@@ -47,11 +49,15 @@ final class ReferenceFacets {
         BigDecimal value = new BigDecimal(number.toString());
         BigDecimal width =
                 new BigDecimal(ReferenceValues.normalizeScalar(interval).toString());
-        BigDecimal start = value.divide(width, 0, RoundingMode.FLOOR).multiply(width);
+        return value.divide(width, 0, RoundingMode.FLOOR).multiply(width).stripTrailingZeros();
+    }
+
+    /** The client reads a number that is no 64-bit integer as a double. */
+    private static Object convertToClientValue(BigDecimal start) {
         if (start.compareTo(BigDecimal.valueOf(start.longValue())) == 0) {
             return start.longValue();
         }
-        return ReferenceValues.normalizeScalar(Math.max(-Double.MAX_VALUE, start.doubleValue()));
+        return Math.max(-Double.MAX_VALUE, start.doubleValue());
     }
 
     private static int compareValues(Object left, Object right) {

@@ -140,13 +140,12 @@ public final class ReferenceSearch {
 
     private Hit createWindowHit(int index, @Nullable Integer keywordRank, @Nullable Integer vectorRank) {
         Hit hit = createHit(index, keywordRank, vectorRank);
-        return boosts.isEmpty()
-                ? hit
-                : replaceScore(
-                        hit,
-                        hit.score()
-                                * ReferenceBoosts.computeMultiplier(
-                                        boosts, snapshot.getLiveVersion(index).attributes()));
+        if (boosts.isEmpty()) {
+            return hit;
+        }
+        double multiplier = ReferenceBoosts.computeMultiplier(
+                boosts, snapshot.getLiveVersion(index).attributes());
+        return replaceScore(hit, hit.score() >= 0 ? hit.score() * multiplier : hit.score() / multiplier);
     }
 
     private static Hit replaceScore(Hit hit, double score) {

@@ -30,10 +30,11 @@ record ReferenceSynonyms(List<List<String>> groups) {
                 ? words.getFirst().term()
                 : tokens.stream()
                         .filter(token ->
-                                token.kind() == Kind.VARIANT && words.stream().allMatch(token::overlapsToken))
+                                token.isQueryVariant() && words.stream().allMatch(token::overlapsToken))
+                        .min(Comparator.<ReferenceToken, Boolean>comparing(token -> token.kind() != Kind.VARIANT)
+                                .thenComparingInt(token -> token.term().getBytes(StandardCharsets.UTF_8).length)
+                                .thenComparing(ReferenceToken::term, DocumentVersion.ID_ORDER))
                         .map(ReferenceToken::term)
-                        .min(Comparator.<String>comparingInt(term -> term.getBytes(StandardCharsets.UTF_8).length)
-                                .thenComparing(DocumentVersion.ID_ORDER))
                         .orElseThrow(() -> new IllegalArgumentException("The synonym '" + text + "' is not one word"));
     }
 }

@@ -137,7 +137,11 @@ public record SearchResponse(SearchPage page) implements JsonBody {
         counts.facets()
                 .forEach((field, values) -> Responses.writeObjects(json, field, values, facetCount -> {
                     json.writeName("value");
-                    DocumentWriter.writeValue(json, facetCount.value());
+                    if (facetCount.isBound() && facetCount.value().hasStringValue()) {
+                        json.writeNumber(facetCount.value().getStringValue());
+                    } else {
+                        DocumentWriter.writeValue(json, facetCount.value());
+                    }
                     json.writeNumberProperty("count", facetCount.count());
                 }));
         json.writeEndObject();

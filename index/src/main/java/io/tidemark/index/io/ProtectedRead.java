@@ -11,6 +11,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * A period in which one thread may read in place what it has passed to {@link ResidentFile#loadRange}. Eviction releases no such
  * block before the thread's outermost read is closed. An address must not outlive that read, or be passed to another thread.
  * See journal/verify-once.md.
+ *
+ * <p>A read delays the eviction of all files, so one that can last long must be <i>renewable</i>. At each {@link #renewRead}, it
+ * stops protecting all blocks but those that it has loaded itself. An address from a read nested in it ends with the nested one.
  */
 public final class ProtectedRead implements AutoCloseable {
     private static final long IDLE = Long.MAX_VALUE;
@@ -21,6 +24,10 @@ public final class ProtectedRead implements AutoCloseable {
     private final Thread owner = Thread.currentThread();
     private volatile long startEpoch = IDLE;
     private int depth;
+    private boolean isRenewable;
+    private final RetainedBlocks retainedBlocks = new RetainedBlocks();
+    /** The size of {@link #retainedBlocks} at the last renewal. */
+    private long retainedBytes;
 
     private ProtectedRead() {}
 
@@ -44,8 +51,19 @@ public final class ProtectedRead implements AutoCloseable {
         return read.incrementDepth();
     }
 
+    /** As {@link #beginRead}. The thread must be in no read, and must call {@link #renewRead} every few milliseconds. */
     @MustBeClosed
-    static ProtectedRead beginReadWithoutWaiting() {
+    public static ProtectedRead beginRenewableRead() {
+        ProtectedRead read = CURRENT.get();
+        checkState(read.depth == 0, "A renewable ProtectedRead cannot be nested");
+        ResidentMemory.enforceBudget();
+        read.isRenewable = true;
+        return read.incrementDepth();
+    }
+
+    /** For a caller that may hold a lock. */
+    @MustBeClosed
+    public static ProtectedRead beginReadWithoutWaiting() {
         return CURRENT.get().incrementDepth();
     }
 
@@ -58,8 +76,37 @@ public final class ProtectedRead implements AutoCloseable {
         return this;
     }
 
-    static void checkActive() {
-        checkState(CURRENT.get().depth > 0, "A file can be read in place only within a ProtectedRead");
+    /** Lets eviction proceed if the thread's innermost read is renewable. It keeps every address valid. */
+    public static void renewRead() {
+        ProtectedRead read = CURRENT.get();
+        long epoch = EPOCH.get();
+        if (read.retainsBlocks() && epoch != read.startEpoch) {
+            // The old epoch protects the blocks until they are active. Any later deactivation is above the new one.
+            read.setRetainedBytes(read.retainedBlocks.activateBlocks());
+            read.startEpoch = epoch;
+        }
+    }
+
+    private void setRetainedBytes(long sizeBytes) {
+        if (sizeBytes != retainedBytes) {
+            ResidentMemory.addRetainedBytes(sizeBytes - retainedBytes);
+            retainedBytes = sizeBytes;
+        }
+    }
+
+    static ProtectedRead getActiveRead() {
+        ProtectedRead read = CURRENT.get();
+        checkState(read.depth > 0, "A file can be read in place only within a ProtectedRead");
+        return read;
+    }
+
+    /** Returns true if what the thread loads now must be passed to {@link #retainBlocks}. */
+    boolean retainsBlocks() {
+        return isRenewable && depth == 1;
+    }
+
+    void retainBlocks(Extent extent, long blocks) {
+        retainedBlocks.addBlocks(extent, blocks);
     }
 
     /** Returns an epoch that is above the start of every running read. */
@@ -80,6 +127,9 @@ public final class ProtectedRead implements AutoCloseable {
     public void close() {
         if (--depth == 0) {
             startEpoch = IDLE;
+            isRenewable = false;
+            retainedBlocks.clear();
+            setRetainedBytes(0);
         }
     }
 }

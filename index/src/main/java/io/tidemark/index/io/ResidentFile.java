@@ -32,9 +32,6 @@ public final class ResidentFile extends MemoryReader {
     /** A scrub sleeps after each report, and a wake-up costs more than verifying one block. */
     private static final int PROGRESS_REPORT_BYTES = 2 << 20;
 
-    /** True in tests. Finding the thread's {@link ProtectedRead} costs more than the rest of {@link #loadRange}. */
-    private static final boolean CHECKS_EVERY_READ = ResidentFile.class.desiredAssertionStatus();
-
     private static final int BUFFER_BYTES = 16 * BLOCK_BYTES;
     private static final int EXTENT_BYTES = Long.SIZE * BLOCK_BYTES;
     private static final ThreadLocal<byte[]> BUFFERS = ThreadLocal.withInitial(() -> new byte[BUFFER_BYTES]);
@@ -266,10 +263,24 @@ public final class ResidentFile extends MemoryReader {
 
     @Override
     public void loadRange(MemorySegment data, long offset, long length) {
-        if (CHECKS_EVERY_READ || !isWhollyActive) {
-            ProtectedRead.checkActive();
+        ProtectedRead read = ProtectedRead.getActiveRead();
+        long start = getPosition(data, Objects.checkFromIndexSize(offset, length, data.byteSize()));
+        activateRange(start, length);
+        if (read.retainsBlocks() && length > 0) {
+            long lastBlock = (start + length - 1) >>> BLOCK_BITS;
+            for (long block = start >>> BLOCK_BITS; block <= lastBlock; block = findNextExtentStart(block)) {
+                read.retainBlocks(extents[(int) (block >>> 6)], selectBlocks(block, lastBlock));
+            }
         }
-        activateRange(getPosition(data, Objects.checkFromIndexSize(offset, length, data.byteSize())), length);
+    }
+
+    private static long findNextExtentStart(long block) {
+        return (block | (Long.SIZE - 1)) + 1;
+    }
+
+    /** Returns the bits of the blocks from {@code block} through {@code lastBlock} in the extent of {@code block}. */
+    private static long selectBlocks(long block, long lastBlock) {
+        return (-1L << block) & (block >>> 6 == lastBlock >>> 6 ? -1L >>> ~lastBlock : -1L);
     }
 
     private void activateRange(long start, long length) {
@@ -280,9 +291,9 @@ public final class ResidentFile extends MemoryReader {
 
     private void activateBlocks(long start, long length) {
         long lastBlock = (start + length - 1) >>> BLOCK_BITS;
-        for (long block = start >>> BLOCK_BITS; block <= lastBlock; block = (block | (Long.SIZE - 1)) + 1) {
+        for (long block = start >>> BLOCK_BITS; block <= lastBlock; block = findNextExtentStart(block)) {
             int extent = (int) (block >>> 6);
-            long blocks = (-1L << block) & (extent == lastBlock >>> 6 ? -1L >>> ~lastBlock : -1L);
+            long blocks = selectBlocks(block, lastBlock);
             if ((blocks & ~getActiveBlocks(extent)) != 0) {
                 ResidentMemory.restoreHeadroom();
                 extents[extent].activateBlocks(blocks);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The process's budget for the loaded blocks of all {@link ResidentFile}s. The threads that load also evict, in two steps. They
  * deactivate the oldest {@link Extent}s. Later, once every {@link ProtectedRead} from before that has ended, they release the
- * blocks that no use has activated again. Only what is loaded during a running read can exceed the budget. Thread-safe.
+ * blocks that no use has activated again. Only what running reads load or retain can exceed the budget. Thread-safe.
  */
 public final class ResidentMemory {
     /** Loads keep one part in this many of the budget free, so that reads rarely wait. */
@@ -28,6 +28,9 @@ public final class ResidentMemory {
     private static final Duration POLL_INTERVAL = Duration.ofNanos(200_000);
 
     private static final AtomicLong RESIDENT_BYTES = new AtomicLong();
+    /** The sum of what each renewable read held at its last renewal. */
+    private static final AtomicLong RETAINED_BYTES = new AtomicLong();
+
     private static final LongAdder LOADED_BYTES = new LongAdder();
     private static final LongAdder EVICTED_BYTES = new LongAdder();
     private static final LongAdder CHECKSUMMED_BYTES = new LongAdder();
@@ -116,6 +119,10 @@ public final class ResidentMemory {
         EVICTED_BYTES.add(sizeBytes);
     }
 
+    static void addRetainedBytes(long sizeBytes) {
+        RETAINED_BYTES.addAndGet(sizeBytes);
+    }
+
     static void addExtent(Extent extent) {
         synchronized (ACTIVE_EXTENTS) {
             ACTIVE_EXTENTS.add(extent);
@@ -138,14 +145,19 @@ public final class ResidentMemory {
     /** Evicts any excess over the budget, and waits for the running reads if they prevent that. The caller must be in none. */
     public static void enforceBudget() {
         // The second round evicts the blocks that were activated again while their extents awaited the first.
-        for (int round = 0; round < 2 && RESIDENT_BYTES.get() > budgetBytes; round++) {
+        for (int round = 0; round < 2 && exceedsBudget(); round++) {
             evictBlocks();
             long epoch = ProtectedRead.advanceEpoch();
-            while (RESIDENT_BYTES.get() > budgetBytes && ProtectedRead.hasReadBefore(epoch)) {
+            while (exceedsBudget() && ProtectedRead.hasReadBefore(epoch)) {
                 Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
             }
             evictBlocks();
         }
+    }
+
+    /** Waiting cannot free the blocks that renewable reads retain, so they do not count. */
+    private static boolean exceedsBudget() {
+        return RESIDENT_BYTES.get() - RETAINED_BYTES.get() > budgetBytes;
     }
 
     /** Call it before a load, without an extent's monitor. It waits for no read. */

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The keyword index of a head: each collection appends to the last of its own blocks. */
 final class HeadIndex extends KeywordIndex implements IndexComponent.Head<KeywordIndex> {
-    /** A term's dictionary slots, bytes, counters and postings array, with the slack of arrays that double. */
-    private static final int HEAP_BYTES_PER_TERM = 112;
-
     private final Map<Long, List<HeadBlock>> blocksByCollection = new ConcurrentHashMap<>();
     private final List<HeadBlock> blocksByRow = new ArrayList<>();
 
@@ -25,7 +22,7 @@ final class HeadIndex extends KeywordIndex implements IndexComponent.Head<Keywor
     private volatile int distributedCount;
 
     // Used only by the appending thread.
-    private long termCount;
+    private long heapBytes;
     private long lastCollectionId;
     private @Nullable HeadBlock lastBlock;
 
@@ -36,9 +33,9 @@ final class HeadIndex extends KeywordIndex implements IndexComponent.Head<Keywor
     @Override
     public void appendRow(long collectionId, Operation upsert) {
         HeadBlock block = findOpenBlock(collectionId);
-        termCount -= block.getTermCount();
+        heapBytes -= block.estimateHeapBytes();
         block.appendRow(assignRow(block), upsert.getAnalyzer(), upsert.getText());
-        termCount += block.getTermCount();
+        heapBytes += block.estimateHeapBytes();
     }
 
     /** A segment cannot list a row's terms, so only a row of a head is copied without tokenizing. */
@@ -49,14 +46,14 @@ final class HeadIndex extends KeywordIndex implements IndexComponent.Head<Keywor
             return;
         }
         HeadBlock block = findOpenBlock(collectionId);
-        termCount -= block.getTermCount();
+        heapBytes -= block.estimateHeapBytes();
         block.appendCopy(assignRow(block), sourceHead.findBlock(sourceRow), sourceRow);
-        termCount += block.getTermCount();
+        heapBytes += block.estimateHeapBytes();
     }
 
     @Override
     public long estimateHeapBytes() {
-        return termCount * HEAP_BYTES_PER_TERM;
+        return heapBytes;
     }
 
     @Override

@@ -100,8 +100,9 @@ public final class KeywordBatch {
     private void executeGroup(List<KeywordQuery<?>> group) {
         runningQuery = null;
         TermLookup lookup = null;
-        try (var _ = ProtectedRead.beginRead()) {
-            lookup = WorkMeter.runRead(() -> isAbandoned(group), () -> runQueries(group));
+        try (var _ = ProtectedRead.beginRenewableRead();
+                PostingsBudget budget = new PostingsBudget()) {
+            lookup = WorkMeter.runRead(() -> isAbandoned(group), () -> runQueries(group, budget));
         } catch (RuntimeException failure) {
             group.forEach(query -> query.recordFailure(failure));
         } finally {
@@ -116,7 +117,7 @@ public final class KeywordBatch {
                 : group.stream().allMatch(query -> query.isAbandoned.getAsBoolean());
     }
 
-    private TermLookup runQueries(List<KeywordQuery<?>> group) {
+    private TermLookup runQueries(List<KeywordQuery<?>> group, PostingsBudget budget) {
         TermLookup lookup = new TermLookup(
                 partitions, collectionId, snapshotTs, group.getFirst().request.getTextFieldMask());
         if (!KeywordRequests.computesAllMatches(group.getFirst().request)) {
@@ -127,7 +128,7 @@ public final class KeywordBatch {
             query.addTerms(lookup);
             countsDocuments |= query.needsStatistics();
         }
-        lookup.findTerms(countsDocuments);
+        lookup.findTerms(countsDocuments, budget);
         runStep(group, query -> query.startScan(lookup));
         for (int start = 0; start < lookup.getBlockCount(); ) {
             int end = lookup.findSliceEnd(start);

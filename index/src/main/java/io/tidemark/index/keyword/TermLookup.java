@@ -11,8 +11,11 @@ import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
+import io.tidemark.index.work.WorkMeter;
+import java.lang.ref.Reference;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -48,14 +51,13 @@ final class TermLookup {
     private long[] documentFrequencies = {};
 
     private static final class SearchedBlock {
-        private static final @Nullable Postings[] NO_POSTINGS = {};
-
         final BlockSnapshot snapshot;
         final IntFunction<ByteString> textReader;
         final int sizeClass;
 
+        /** Null if the {@link PostingsBudget} had no room. */
         @Nullable
-        Postings[] postings = NO_POSTINGS;
+        Postings @Nullable [] postings;
 
         SearchedBlock(BlockSnapshot snapshot, IntFunction<ByteString> textReader) {
             this.snapshot = snapshot;
@@ -84,6 +86,8 @@ final class TermLookup {
 
     private void addBlock(BlockSnapshot snapshot, IntFunction<ByteString> textReader, int fieldMask) {
         rowCount += snapshot.rowCount;
+        // Deriving a view reads every row.
+        WorkMeter.recordWork(fieldMask == TextFields.ALL_FIELDS ? 0 : snapshot.rowCount);
         blocks.add(
                 fieldMask == TextFields.ALL_FIELDS
                         ? new SearchedBlock(snapshot, textReader)
@@ -127,7 +131,7 @@ final class TermLookup {
     }
 
     /** With few terms, each step runs for many blocks before the next one, so that their cache misses overlap. */
-    void findTerms(boolean countsDocuments) {
+    void findTerms(boolean countsDocuments, PostingsBudget budget) {
         TermBatch keys = TermBatch.copyOf(termIndexes.keySet());
         documentFrequencies = new long[keys.count];
         int stepSize = 1 + LOOKUPS_PER_STEP / Math.max(1, keys.count);
@@ -136,12 +140,28 @@ final class TermLookup {
             prefetchBlocks(start, end, keys);
             for (int i = start; i < end; i++) {
                 SearchedBlock block = blocks.get(i);
-                block.postings = block.snapshot.block.findTerms(keys, block.snapshot.ranges);
+                @Nullable Postings[] postings = block.snapshot.findTerms(keys);
                 if (countsDocuments) {
-                    countDocuments(block.snapshot, block.postings);
+                    countDocuments(block.snapshot, postings);
+                }
+                // The garbage collector frees the postings of a field view, which are read by address.
+                Reference.reachabilityFence(postings);
+                if (budget.tryReserve(estimateHeapBytes(postings))) {
+                    block.postings = postings;
+                } else if (!countsDocuments) {
+                    return;
                 }
             }
         }
+    }
+
+    /** Includes the copy of the array that {@link #viewBlocks} makes. */
+    private static long estimateHeapBytes(@Nullable Postings[] postings) {
+        long heapBytes = 2L * Integer.BYTES * postings.length;
+        for (Postings termPostings : postings) {
+            heapBytes += termPostings == null ? 0 : termPostings.estimateHeapBytes();
+        }
+        return heapBytes;
     }
 
     private void prefetchBlocks(int start, int end, TermBatch keys) {
@@ -198,15 +218,27 @@ final class TermLookup {
         return end;
     }
 
+    private TermBatch copyKeys(int[] terms) {
+        List<ByteString> allTerms = List.copyOf(termIndexes.keySet());
+        return TermBatch.copyOf(Arrays.stream(terms).mapToObj(allTerms::get).toList());
+    }
+
     /** Returns the blocks with the postings of {@code terms}, in a list that creates an element at each access. */
     List<BlockTerms> viewBlocks(int[] terms) {
         return new AbstractList<>() {
+            private @Nullable TermBatch keys;
+
             @Override
             public BlockTerms get(int index) {
                 SearchedBlock block = blocks.get(index);
+                @Nullable Postings[] allPostings = block.postings;
+                if (allPostings == null) {
+                    keys = keys == null ? copyKeys(terms) : keys;
+                    return BlockTerms.createTransient(block.snapshot, keys, block.textReader);
+                }
                 @Nullable Postings[] postings = new Postings[terms.length];
                 for (int i = 0; i < terms.length; i++) {
-                    postings[i] = block.postings[terms[i]];
+                    postings[i] = allPostings[terms[i]];
                 }
                 return new BlockTerms(block.snapshot, postings, block.textReader);
             }

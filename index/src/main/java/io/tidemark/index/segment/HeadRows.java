@@ -8,6 +8,7 @@ import io.tidemark.index.filter.RowFilter;
 import io.tidemark.index.io.BytePool;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.stored.ValueReader;
+import io.tidemark.index.work.WorkMeter;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -149,7 +150,7 @@ final class HeadRows implements RowTable {
 
     @Override
     public ByteString getAttributes(int row) {
-        return values.getValue(storage.attributeHandles()[row]);
+        return WorkMeter.recordValue(values.getValue(storage.attributeHandles()[row]));
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.stored.ValueColumn;
 import io.tidemark.index.stored.ValueReader;
+import io.tidemark.index.work.WorkMeter;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Iterator;
@@ -159,7 +160,7 @@ final class SegmentRows implements RowTable {
 
     @Override
     public ByteString getAttributes(int row) {
-        return attributes.getValue(row);
+        return WorkMeter.recordValue(attributes.getValue(row));
     }
 
     @Override

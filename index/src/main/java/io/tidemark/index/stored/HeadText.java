@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.index.io.BytePool;
 import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.index.work.WorkMeter;
 import java.util.Arrays;
 
 /** The text and the vectors of a head. */
@@ -31,7 +32,7 @@ final class HeadText implements IndexComponent.Head<StoredText>, StoredText {
 
     @Override
     public ByteString getText(int row) {
-        return values.getValue(handles[2 * row]);
+        return WorkMeter.recordValue(values.getValue(handles[2 * row]));
     }
 
     @Override

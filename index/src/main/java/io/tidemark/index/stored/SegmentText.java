@@ -2,6 +2,7 @@ package io.tidemark.index.stored;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.index.io.MemoryReader;
+import io.tidemark.index.work.WorkMeter;
 import java.lang.foreign.MemorySegment;
 
 /** Reads a text file: the column of the texts, that of the vectors, and the {@code long} offset of the second. */
@@ -18,7 +19,7 @@ final class SegmentText implements StoredText {
 
     @Override
     public ByteString getText(int row) {
-        return texts.getValue(row);
+        return WorkMeter.recordValue(texts.getValue(row));
     }
 
     @Override

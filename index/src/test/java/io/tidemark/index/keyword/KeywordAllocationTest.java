@@ -62,8 +62,9 @@ class KeywordAllocationTest {
         long byteCount = measureAllocatedBytes(() -> {
             TermLookup lookup = new TermLookup(partitions, COLLECTION_ID, SNAPSHOT_TS, TextFields.ALL_FIELDS);
             var _ = lookup.addTerms(terms);
-            try (var _ = ProtectedRead.beginRead()) {
-                lookup.findTerms(/* countsDocuments= */ false);
+            try (var _ = ProtectedRead.beginRenewableRead();
+                    PostingsBudget budget = new PostingsBudget()) {
+                lookup.findTerms(/* countsDocuments= */ false, budget);
             }
         });
 

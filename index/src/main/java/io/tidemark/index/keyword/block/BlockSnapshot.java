@@ -2,6 +2,8 @@ package io.tidemark.index.keyword.block;
 
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
+import io.tidemark.index.keyword.term.TermBatch;
+import io.tidemark.index.work.WorkMeter;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,12 @@ public final class BlockSnapshot {
             view.latestViewSnapshot = snapshot;
         }
         return snapshot;
+    }
+
+    /** As {@link Block#findTerms}. */
+    public @Nullable Postings[] findTerms(TermBatch keys) {
+        WorkMeter.recordWork(WorkMeter.UNITS_PER_LOOKUP * keys.count);
+        return block.findTerms(keys, ranges);
     }
 
     /** Does the work for the ended rows that the first count would otherwise do. */

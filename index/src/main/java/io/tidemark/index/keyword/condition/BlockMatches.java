@@ -8,6 +8,7 @@ import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.block.BlockTerms;
 import io.tidemark.index.keyword.scan.BlockFilter;
 import io.tidemark.index.spi.RowSet;
+import io.tidemark.index.work.WorkMeter;
 import io.tidemark.text.Bm25Formula;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.FixedBitSet;
@@ -141,6 +142,7 @@ final class BlockMatches {
 
     /** Returns the read-only ranks of the rows that passed the filter and, at the first call, were in {@link #rows}. */
     RowSet toRowSet() {
+        WorkMeter.recordWork(rows.length());
         if (matchingRanks == null) {
             applyListedFilter();
             matchingRanks = new RowSet(terms.getBlock().rows, findRanks(rows), terms.getBlock()::getSourceRowAtRank);

@@ -68,6 +68,7 @@ public final class ConditionalSearch {
             BlockFilter filter = BlockFilter.createFilter(terms.getBlock(), collectionId, request);
             if (filter == null || !filter.isEmpty()) {
                 BlockMatches block = matcher.matchRows(terms, candidates.findVisibleRows(terms.snapshot()), filter);
+                terms.releasePostings();
                 if (!block.rows.scanIsEmpty()) {
                     blocks.add(block);
                 }

@@ -47,6 +47,7 @@ final class SortedHits {
                     .addScores(scorer.scoreRow(
                             hit.block().terms, hit.getRow(), hit.block().getPrefixScore(hit.getRow())))
                     .addCommitTimestamps(hit.getRows().getCommitTs(hit.getSourceRow()));
+            hit.block().terms.releasePostings();
             hit.key().appendTo(result);
         }
         return result.build();

@@ -43,6 +43,9 @@ public final class HeadBlock extends Block {
     private static final int MAX_SIZE = 6 << 20;
 
     private static final int TERM_SIZE = 12;
+    /** A term's dictionary slots, bytes, counters and postings array, with the slack of arrays that double. */
+    private static final int HEAP_BYTES_PER_TERM = 112;
+
     private static final int MAX_FIELD_VIEW_COUNT = 16;
 
     private static final ThreadLocal<TermBatch> TOKENS =
@@ -82,8 +85,8 @@ public final class HeadBlock extends Block {
                         >= MAX_SIZE;
     }
 
-    public synchronized int getTermCount() {
-        return dictionary.getTermCount();
+    public synchronized long estimateHeapBytes() {
+        return (long) HEAP_BYTES_PER_TERM * dictionary.getTermCount() + vectors.estimateHeapBytes();
     }
 
     public synchronized void appendRow(int sourceRow, AnalyzerKind analyzer, ByteString storedText) {

@@ -1,9 +1,8 @@
 package io.tidemark.index.keyword.postings;
 
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** Postings on the heap, all in the counted tier: those of a head, or of a rare term in a segment. */
 public final class ArrayPostings extends Postings {
@@ -11,6 +10,8 @@ public final class ArrayPostings extends Postings {
     private final int[] postings;
     private final int rowCount;
     private final IntUnaryOperator largeFrequencies;
+    /** The heap that only {@link #largeFrequencies} references. */
+    private final int largeFrequencyBytes;
 
     /** Views {@code postings[start, start + rowCount)} as the list of a block's only range. */
     public ArrayPostings(
@@ -24,6 +25,7 @@ public final class ArrayPostings extends Postings {
         this.postings = postings;
         this.rowCount = rowCount;
         this.largeFrequencies = largeFrequencies;
+        largeFrequencyBytes = 0;
         directory[0] = maxFrequency;
         directory[COUNTED_START] = start;
         directory[DIRECTORY_STRIDE + COUNTED_START] = start + rowCount;
@@ -35,6 +37,7 @@ public final class ArrayPostings extends Postings {
         postings = new int[rowCount];
         // A short list has no saturated frequency.
         largeFrequencies = _ -> SATURATED_FREQUENCY;
+        largeFrequencyBytes = 0;
         int range = 0;
         for (int i = 0; i < rowCount; i++) {
             long entry = list.readEntry(i);
@@ -56,8 +59,9 @@ public final class ArrayPostings extends Postings {
         super(ranges.length, counterIndex);
         rowCount = source.count;
         postings = new int[rowCount];
-        Map<Integer, Integer> exactFrequencies = new HashMap<>();
-        largeFrequencies = row -> exactFrequencies.getOrDefault(row, SATURATED_FREQUENCY);
+        long[] largeEntries = listLargeEntries(source);
+        largeFrequencyBytes = Long.BYTES * largeEntries.length;
+        largeFrequencies = row -> findLargeFrequency(largeEntries, 0, largeEntries.length, row);
         int next = 0;
         for (LengthRange range : ranges) {
             int maxFrequency = 0;
@@ -65,13 +69,33 @@ public final class ArrayPostings extends Postings {
                 int frequency = Math.min(source.frequencies[next], SATURATED_FREQUENCY);
                 postings[next] = createPosting(source.rows[next] - range.startRow(), frequency);
                 maxFrequency = Math.max(maxFrequency, frequency);
-                if (frequency < source.frequencies[next]) {
-                    exactFrequencies.put(source.rows[next], source.frequencies[next]);
-                }
             }
             directory[DIRECTORY_STRIDE * range.index()] = maxFrequency;
             directory[DIRECTORY_STRIDE * (range.index() + 1) + COUNTED_START] = next;
         }
+    }
+
+    private static long[] listLargeEntries(PostingBuffer source) {
+        return IntStream.range(0, source.count)
+                .filter(index -> source.frequencies[index] > SATURATED_FREQUENCY)
+                .mapToLong(index -> createLargeEntry(source.rows[index], source.frequencies[index]))
+                .toArray();
+    }
+
+    /** Returns a value that sorts by {@code key}, which is not negative. */
+    public static long createLargeEntry(int key, int frequency) {
+        return ((long) key << Integer.SIZE) | frequency;
+    }
+
+    /** Returns the frequency of {@code key} in the ascending {@code entries[start, end)}, or the saturated one if they lack it. */
+    public static int findLargeFrequency(long[] entries, int start, int end, int key) {
+        // No entry has the frequency 0.
+        int index = ~Arrays.binarySearch(entries, start, end, createLargeEntry(key, 0));
+        return index < end && entries[index] >>> Integer.SIZE == key ? (int) entries[index] : SATURATED_FREQUENCY;
+    }
+
+    long countArrayBytes() {
+        return (long) getCountedBytes() + largeFrequencyBytes;
     }
 
     /** Returns postings with the sum of each row's frequencies, for a block with only {@code range}. */

@@ -27,6 +27,8 @@ public abstract sealed class Postings permits ArrayPostings, MappedPostings {
     static final int COUNTED_START = 1;
     static final int SINGLE_START = 2;
 
+    private static final int OVERHEAD_BYTES = 96;
+
     /** For each range and one after the last: the descriptor, and where its counted tier and its single tier start. */
     final int[] directory;
 
@@ -72,6 +74,13 @@ public abstract sealed class Postings permits ArrayPostings, MappedPostings {
 
     final int getCountedStart(LengthRange range) {
         return directory[DIRECTORY_STRIDE * range.index() + COUNTED_START];
+    }
+
+    /** Counts the postings of a head as its own, which they are in a field view. */
+    public final long estimateHeapBytes() {
+        return OVERHEAD_BYTES
+                + (long) Integer.BYTES * directory.length
+                + (this instanceof ArrayPostings array ? array.countArrayBytes() : 0);
     }
 
     /** Returns the number of rows that have the term. */

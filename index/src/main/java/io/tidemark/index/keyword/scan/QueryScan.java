@@ -5,6 +5,7 @@ import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.spi.TopHits;
+import io.tidemark.index.work.WorkMeter;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -132,6 +133,11 @@ public final class QueryScan {
                     }
                     scanBlock(block, scanner);
                 }
+                if (block.terms.isTransient()) {
+                    // Scoring them later would look up the block's terms again.
+                    collector.scoreCandidates();
+                    block.terms.releasePostings();
+                }
             }
             buffers.releaseSums();
         }
@@ -165,7 +171,9 @@ public final class QueryScan {
             if (bm25.getTermCount() >= MIN_INTERRUPTIBLE_TERM_COUNT) {
                 SearchTimeout.checkTimeout(isAbandoned, "scored a long query; raise it, or shorten 'query'");
             }
-            scanner.scanRange(block, ranges[first + i < ranges.length ? first + i : ranges.length - 1 - i]);
+            LengthRange range = ranges[first + i < ranges.length ? first + i : ranges.length - 1 - i];
+            WorkMeter.recordWork(range.rowCount());
+            scanner.scanRange(block, range);
         }
     }
 }

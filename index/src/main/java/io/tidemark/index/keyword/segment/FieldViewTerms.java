@@ -57,8 +57,7 @@ final class FieldViewTerms implements SegmentTerms {
     }
 
     private @Nullable Postings findToken(byte[] token) {
-        FieldViews.TermKey key =
-                new FieldViews.TermKey(view.blockId, viewRanges.length, UnsafeByteOperations.unsafeWrap(token));
+        FieldViews.TermKey key = new FieldViews.TermKey(view.blockId, UnsafeByteOperations.unsafeWrap(token));
         Postings cached = FieldViews.findPostings(key);
         if (cached != null) {
             return cached;

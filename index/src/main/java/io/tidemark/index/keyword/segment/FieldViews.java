@@ -2,12 +2,14 @@ package io.tidemark.index.keyword.segment;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.RemovalCause;
 import com.github.benmanes.caffeine.cache.Weigher;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.index.io.PackedColumn;
+import io.tidemark.index.io.ProtectedRead;
 import io.tidemark.index.keyword.block.FieldTerms;
 import io.tidemark.index.keyword.postings.MappedPostings;
 import io.tidemark.index.keyword.postings.Postings;
@@ -15,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -28,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the field views of segments, and caches them and their postings for the process. A view has its own order of rows, by
- * their lengths in its fields, so a search prunes it as it does a stored block. Entries of closed segments are never read, and age
- * out. See journal/text-fields.md.
+ * their lengths in its fields, so a search prunes it as it does a stored block. No entry references a segment, so those of closed ones
+ * hold no more than their weight until they age out. See journal/text-fields.md.
  */
 public final class FieldViews {
     private static final long MAX_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 8;
@@ -38,16 +41,22 @@ public final class FieldViews {
     private static final int MAX_RECENT_COLLECTION_COUNT = 10_000;
     private static final int VIEW_OVERHEAD_BYTES = 2048;
     private static final int VIEW_BYTES_PER_ROW = 8;
-    private static final int POSTINGS_OVERHEAD_BYTES = 384;
-    private static final int POSTINGS_BYTES_PER_RANGE = 12;
+    private static final int POSTINGS_OVERHEAD_BYTES = 288;
 
-    private static final Cache<ViewKey, SegmentBlock> VIEWS = createCache(
-            (_, view) -> Ints.saturatedCast(VIEW_OVERHEAD_BYTES + (long) VIEW_BYTES_PER_ROW * view.getRowCount()));
-    private static final Cache<TermKey, Postings> POSTINGS = createCache((key, postings) -> POSTINGS_OVERHEAD_BYTES
-            + POSTINGS_BYTES_PER_RANGE * key.rangeCount()
-            + key.token().size()
-            + postings.getCountedBytes()
-            + postings.getSingleBytes());
+    /** Only limits the views. Each references its segment, and therefore belongs to {@link SegmentBlock#fieldViews}. */
+    private static final Cache<ViewKey, ViewOwner> VIEWS = FieldViews.<ViewKey, ViewOwner>configureCache((_, owner) ->
+                    Ints.saturatedCast(VIEW_OVERHEAD_BYTES + (long) VIEW_BYTES_PER_ROW * owner.rowCount()))
+            .evictionListener(FieldViews::removeView)
+            .build();
+
+    private static final Cache<TermKey, Postings> POSTINGS = FieldViews.<TermKey, Postings>configureCache(
+                    (key, postings) -> Ints.saturatedCast(POSTINGS_OVERHEAD_BYTES
+                            + key.token().size()
+                            + postings.estimateHeapBytes()
+                            + (postings instanceof MappedPostings
+                                    ? postings.getCountedBytes() + postings.getSingleBytes()
+                                    : 0)))
+            .build();
 
     /** By collection id, the last few field masks that its searches have used. */
     private static final Cache<Long, List<Integer>> RECENT_MASKS = Caffeine.newBuilder()
@@ -58,20 +67,28 @@ public final class FieldViews {
 
     private record ViewKey(long blockId, int fieldMask) {}
 
-    record TermKey(long viewId, int rangeCount, ByteString token) {}
+    private record ViewOwner(WeakReference<SegmentBlock> stored, int rowCount) {}
+
+    record TermKey(long viewId, ByteString token) {}
 
     /** The sections of a {@link SegmentBlock} that depend on its lengths. */
     record RowLayout(PackedColumn rowEntries, PackedColumn rowsByRank, long totalLength) {}
 
     private FieldViews() {}
 
-    private static <K, V> Cache<K, V> createCache(Weigher<K, V> weigher) {
+    private static <K, V> Caffeine<K, V> configureCache(Weigher<K, V> weigher) {
         return Caffeine.newBuilder()
                 .maximumWeight(MAX_CACHE_BYTES)
                 .weigher(weigher)
                 .expireAfterAccess(MAX_IDLE_TIME)
-                .executor(Runnable::run)
-                .build();
+                .executor(Runnable::run);
+    }
+
+    private static void removeView(@Nullable ViewKey key, @Nullable ViewOwner owner, RemovalCause cause) {
+        SegmentBlock stored = Objects.requireNonNull(owner).stored().get();
+        if (stored != null) {
+            stored.fieldViews.remove(Objects.requireNonNull(key).fieldMask());
+        }
     }
 
     public static void recordSearch(long collectionId, int fieldMask) {
@@ -101,12 +118,20 @@ public final class FieldViews {
     }
 
     static SegmentBlock getView(SegmentBlock stored, int fieldMask) {
-        return VIEWS.get(new ViewKey(stored.blockId, fieldMask), _ -> createView(stored, fieldMask));
+        SegmentBlock view = stored.fieldViews.computeIfAbsent(fieldMask, _ -> createView(stored, fieldMask));
+        var _ = VIEWS.get(
+                new ViewKey(stored.blockId, fieldMask),
+                _ -> new ViewOwner(new WeakReference<>(stored), stored.getRowCount()));
+        return view;
     }
 
     private static SegmentBlock createView(SegmentBlock stored, int fieldMask) {
         FieldTerms fields = new FieldTerms(stored, fieldMask);
-        int[] lengths = fields.readLengths(stored.listRanges(Long.MAX_VALUE));
+        int[] lengths;
+        // Running searches may wait for this view, so it must not wait for them.
+        try (var _ = ProtectedRead.beginReadWithoutWaiting()) {
+            lengths = fields.readLengths(stored.listRanges(Long.MAX_VALUE));
+        }
         try (Arena arena = Arena.ofConfined()) {
             LengthOrder order = new LengthOrder(stored, lengths, arena);
             return new SegmentBlock(

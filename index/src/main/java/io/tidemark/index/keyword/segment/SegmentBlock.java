@@ -13,7 +13,9 @@ import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.Rows;
 import java.lang.foreign.MemorySegment;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,9 @@ public final class SegmentBlock extends Block {
 
     /** Unique in the process. */
     public final long blockId = NEXT_BLOCK_ID.getAndIncrement();
+
+    /** By field mask. {@link FieldViews} adds and evicts them. */
+    final Map<Integer, SegmentBlock> fieldViews = new ConcurrentHashMap<>();
 
     private final RowRange sourceRange;
     private final int startRow;

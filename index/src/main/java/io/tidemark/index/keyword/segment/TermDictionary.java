@@ -16,6 +16,7 @@ import io.tidemark.index.keyword.postings.UncheckedMemory;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.keyword.term.TermWords;
 import io.tidemark.index.memory.Prefetcher;
+import io.tidemark.index.work.WorkMeter;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -261,6 +262,7 @@ final class TermDictionary implements SegmentTerms {
             if (term.hasPrefix(prefix)) {
                 cursor.addRows(buffer, bits);
                 termCount++;
+                WorkMeter.recordWork(WorkMeter.UNITS_PER_LOOKUP + getPostingCount(cursor.header));
             } else if (term.compareBytes(prefix) > 0) {
                 break;
             }

@@ -41,31 +41,42 @@
     </dependency>
   </dependencies>
 
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <executions>
-          <!-- Repeats the search tests under constant eviction, where a read of bytes that are not loaded returns zeros. -->
-          <execution>
-            <id>without-index-memory</id>
-            <goals>
-              <goal>test</goal>
-            </goals>
-            <configuration>
-              <includes>
-                <include>**/*SearchTest.java</include>
-                <include>**/KeywordBatchTest.java</include>
-                <include>**/FieldViewLifetimeTest.java</include>
-              </includes>
-              <reportNameSuffix>without-index-memory</reportNameSuffix>
-              <systemPropertyVariables>
-                <tidemark.indexMemoryBytes>0</tidemark.indexMemoryBytes>
-              </systemPropertyVariables>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
+  <profiles>
+    <profile>
+      <!-- A run with -Dtest would repeat its own selection instead. -->
+      <id>all-tests</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <!-- Repeats the search tests under constant eviction, where a read of bytes that are not loaded returns zeros. -->
+              <execution>
+                <id>without-index-memory</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <includes>
+                    <include>**/*SearchTest.java</include>
+                    <include>**/KeywordBatchTest.java</include>
+                    <include>**/FieldViewLifetimeTest.java</include>
+                  </includes>
+                  <reportNameSuffix>without-index-memory</reportNameSuffix>
+                  <systemPropertyVariables>
+                    <tidemark.indexMemoryBytes>0</tidemark.indexMemoryBytes>
+                  </systemPropertyVariables>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -141,11 +141,14 @@ final class TermLookup {
             for (int i = start; i < end; i++) {
                 SearchedBlock block = blocks.get(i);
                 @Nullable Postings[] postings = block.snapshot.findTerms(keys);
-                if (countsDocuments) {
-                    countDocuments(block.snapshot, postings);
+                try {
+                    if (countsDocuments) {
+                        countDocuments(block.snapshot, postings);
+                    }
+                } finally {
+                    // The garbage collector frees the postings of a field view, which are read by address.
+                    Reference.reachabilityFence(postings);
                 }
-                // The garbage collector frees the postings of a field view, which are read by address.
-                Reference.reachabilityFence(postings);
                 if (budget.tryReserve(estimateHeapBytes(postings))) {
                     block.postings = postings;
                 } else if (!countsDocuments) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Limits;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.index.spi.PartitionSources;
@@ -17,7 +18,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,7 +52,9 @@ class LongQueryTest {
                         Long.MAX_VALUE));
             }
             partitions.add(new PartitionSources<>(List.of(KeywordSources.writeSegment(
-                    List.of(KeywordSources.createHead(versions.subList(start, versions.size()))), _ -> true))));
+                    List.of(KeywordSources.createHead(
+                            versions.subList(start, versions.size()), LongQueryTest::encodeField)),
+                    _ -> true))));
         }
     }
 
@@ -83,8 +85,15 @@ class LongQueryTest {
                 .containsExactlyInAnyOrderElementsOf(ranked.getScoresList());
     }
 
-    @Test
-    void equalsNaiveScorer() {
-        new NaiveScorer(versions).assertSearchIsExact(partitions, 1, 1, NaiveScorer.createRequest(200, WORDS));
+    private static ByteString encodeField(String text) {
+        return TextFields.encodeFields(List.of(FieldViewLifetimeTest.createField(0, 1, text)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {TextFields.ALL_FIELDS, 0b1})
+    void equalsNaiveScorer(int fieldMask) {
+        new NaiveScorer(versions)
+                .assertSearchIsExact(
+                        partitions, 1, 1, NaiveScorer.createRequest(200, WORDS).setTextFieldMask(fieldMask));
     }
 }

@@ -65,9 +65,13 @@ public final class BlockTerms {
     /** Call it after each step that uses the postings, and before that step starts on another block. */
     public void releasePostings() {
         if (isTransient()) {
-            // The garbage collector frees the postings of a field view, which are read by address.
-            Reference.reachabilityFence(postings);
-            postings = null;
+            @Nullable Postings[] released = postings;
+            try {
+                postings = null;
+            } finally {
+                // The garbage collector frees the postings of a field view, which are read by address.
+                Reference.reachabilityFence(released);
+            }
         }
     }
 

@@ -119,6 +119,7 @@ class RecoveryPublicationTest {
     }
 
     @Test
+    @SuppressWarnings("try") // Closing the proxy is the fault.
     void loadThatLosesItsBrokerAtThePublicationSaysThatTheOutcomeIsUnknown() throws IOException {
         List<String> messages = new CopyOnWriteArrayList<>();
         try (TcpProxy proxy = new TcpProxy(cluster.getBrokers().getFirst().getAuthority());

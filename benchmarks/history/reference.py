@@ -223,7 +223,8 @@ class ReferenceSearch:
                 factors = np.where(values < 0, 0, 0.5 ** (abs(values - boost["origin"]) / boost["half_life"]))
             multipliers += boost["weight"] * factors
         for hit, multiplier in zip(hits, multipliers, strict=True):
-            hit.score = float(np.float32(hit.score * (1 + multiplier)))
+            score = hit.score / (1 + multiplier) if hit.score < 0 else hit.score * (1 + multiplier)
+            hit.score = float(np.float32(score))
 
     def rank_hits(self):
         mode = self.request["mode"]

@@ -218,6 +218,7 @@ class SearchResponse(Page):
     manifest_version: int
     hits: list[Hit]
     window_exhausted: NotRequired[bool]
+    omits_matches: NotRequired[bool]
     unknown_fields: NotRequired[list[str]]
     corrections: NotRequired[dict[str, str]]
     match_count: NotRequired[int]

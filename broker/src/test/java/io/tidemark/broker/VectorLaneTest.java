@@ -44,6 +44,18 @@ class VectorLaneTest extends BrokerFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firstVectorPageSaysThatAReaderNoticedAnOmission(boolean isNoticed) {
+        long commitTs = writeChunks();
+        omitBestDocument(_ -> isNoticed, /* reportsOmission= */ true);
+
+        JsonNode page = sendSearch(Map.of("mode", "vector", "min_ts", commitTs)).requireSuccess();
+
+        assertThat(page.has("omits_matches")).isEqualTo(isNoticed);
+        assertThat(page.has("window_exhausted")).isFalse();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"", "?!", "-spam"})
     void listingNeedsNoVectorLane(String query) {
         vectorReaders.forEach(
@@ -78,7 +90,8 @@ class VectorLaneTest extends BrokerFixture {
                     .clearScores()
                     .clearCommitTimestamps()
                     .setIsTruncated(false)
-                    .setOmitsMatches(isOmitted && reportsOmission);
+                    .setOmitsMatches(isOmitted && reportsOmission && !all.getIsTruncated())
+                    .setOmissionScore(isOmitted && reportsOmission ? 35 : 0);
             for (int index = 0; index < all.getIdsCount(); index++) {
                 if (all.getIds(index).toStringUtf8().equals("d-0")
                         ? !isOmitted && !excludesBest

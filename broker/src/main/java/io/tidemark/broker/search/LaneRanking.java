@@ -32,7 +32,7 @@ final class LaneRanking {
     /**
      * @param statistics those that the keyword scores used
      * @param fieldTypes the answers to the field probes
-     * @param omitsMatches whether the approximate ranking lacks a match; valid only if it has fewer than {@code hitCount} hits
+     * @param omitsMatches whether the approximate ranking lacks a match; with {@code hitCount} hits, false proves nothing
      */
     record Result(
             List<LaneHit> hits,
@@ -49,6 +49,7 @@ final class LaneRanking {
     private final Supplier<Result> continuation;
     private Statistics statistics;
     private boolean omitsMatches;
+    private float omissionScore;
 
     /**
      * Sends the first query without waiting for it.
@@ -137,7 +138,7 @@ final class LaneRanking {
         } else if (query.getKeyword().getReturnsStatistics()) {
             statistics = response.getHits().getStatistics();
         }
-        omitsMatches = response.getHits().getOmitsMatches();
+        setOmissions(response.getHits());
         Ranking<LaneHit> ranking = ResultMerger.getRanking(response.getHits());
         return createResult(ranking.hasTopElements(hitCount) ? ranking.elements() : repeatAtFullDepth(), response);
     }
@@ -149,12 +150,17 @@ final class LaneRanking {
         }
         ReaderResponse response =
                 startRound(query.clearPartitionCount().clearFieldProbes()).awaitResult();
-        omitsMatches = response.getHits().getOmitsMatches();
+        setOmissions(response.getHits());
         return ResultMerger.getRanking(response.getHits()).elements();
     }
 
     private PendingQuery startRound(ReaderRequest.Builder request) {
         return read.startQuery(lane, read.getPartitions(), request);
+    }
+
+    private void setOmissions(Hits hits) {
+        omitsMatches = hits.getOmitsMatches();
+        omissionScore = hits.getOmissionScore();
     }
 
     private void setStatistics(Statistics exact) {
@@ -168,7 +174,10 @@ final class LaneRanking {
                 statistics,
                 read.processFacets(List.of(response), () -> aggregation.selectCounts(response.getHits())),
                 response.getFieldTypesList(),
-                omitsMatches);
+                hits.size() < hitCount
+                        ? omitsMatches
+                        : omissionScore > 0
+                                && omissionScore >= hits.get(hitCount - 1).score());
     }
 
     /** Returns the client's vector or the embedding of the query, or no bytes if the vector lane matches nothing. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param statistics those that the keyword scores used, or empty
  * @param next null exactly when no hit follows
+ * @param omitsMatches whether the pages of a plain vector search are known to skip a match
  */
 record PageRanking(
         List<RankedHit> hits,
@@ -23,7 +24,8 @@ record PageRanking(
         Aggregation.Counts counts,
         List<String> unknownFields,
         @Nullable Cursor next,
-        boolean isWindowExhausted) {
+        boolean isWindowExhausted,
+        boolean omitsMatches) {
 
     static PageRanking rankPage(SnapshotRead read, SearchRequest request, Cursor position) {
         return request.mode() == SearchMode.HYBRID
@@ -65,7 +67,8 @@ record PageRanking(
                 ranking.counts(),
                 unknownFields,
                 next,
-                next == null && ranking.omitsMatches());
+                next == null && ranking.omitsMatches(),
+                ranking.omitsMatches());
     }
 
     private static PageRanking rankHybridPage(SnapshotRead read, SearchRequest request, Cursor position) {
@@ -89,7 +92,8 @@ record PageRanking(
                 ranking.keywordRanking.counts(),
                 ranking.unknownFields,
                 next,
-                next == null && ranking.isWindowExhausted());
+                next == null && ranking.isWindowExhausted(),
+                /* omitsMatches= */ false);
     }
 
     /** Equal keys are adjacent, and {@code hits} extends past the page, so this finds each hit whose position is unknown. */

@@ -77,7 +77,8 @@ final class RerankedList {
                 counts,
                 Objects.requireNonNull(unknownFields),
                 next,
-                next == null && (end < hits.size() || omitsMatches.getAsBoolean()));
+                next == null && (end < hits.size() || omitsMatches.getAsBoolean()),
+                /* omitsMatches= */ false);
     }
 
     private static long computeDigest(List<RankedHit> hits) {

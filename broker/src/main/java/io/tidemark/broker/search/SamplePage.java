@@ -45,6 +45,7 @@ public final class SamplePage {
                 Map.of(),
                 null,
                 new CursorCodec(request.query()).encodeCursor(cursor),
-                false);
+                false,
+                /* omitsMatches= */ false);
     }
 }

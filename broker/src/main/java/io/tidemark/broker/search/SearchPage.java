@@ -27,7 +27,8 @@ public record SearchPage(
         Map<ByteString, ByteString> corrections,
         @Nullable Explanation explanation,
         @Nullable String nextCursor,
-        boolean isWindowExhausted) {
+        boolean isWindowExhausted,
+        boolean omitsMatches) {
 
     /** {@code stageNanos} iterates in the order of execution. */
     public record Explanation(Statistics statistics, Map<String, Long> stageNanos) {}

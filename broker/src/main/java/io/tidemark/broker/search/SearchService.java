@@ -121,7 +121,8 @@ public final class SearchService {
                 corrections,
                 options.explains() ? new SearchPage.Explanation(statistics, timer.getStageNanos()) : null,
                 ranking.next() == null ? null : codec.encodeCursor(ranking.next()),
-                ranking.isWindowExhausted());
+                ranking.isWindowExhausted(),
+                ranking.omitsMatches());
     }
 
     /** Highlights and explanations need statistics even if no keyword score did. */

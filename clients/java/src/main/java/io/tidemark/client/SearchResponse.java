@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param windowExhausted whether this is the last page although more documents match than the ranking covers
  * @param unknownFields the attributes that the search names and no document has at the snapshot
  * @param corrections the replacement of each word that {@code typos} corrected
+ * @param omitsMatches whether this approximate vector search has noticed a match that is on none of its pages
  */
 public record SearchResponse(
         long snapshotTs,
@@ -25,12 +26,38 @@ public record SearchResponse(
         @Nullable Map<String, List<FacetCount>> facets,
         @Nullable Explanation explain,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unknownFields,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> corrections) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> corrections,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean omitsMatches) {
 
     @JsonCreator
     public SearchResponse {
         unknownFields = Objects.requireNonNullElse(unknownFields, List.of());
         corrections = Objects.requireNonNullElse(corrections, Map.of());
+    }
+
+    public SearchResponse(
+            long snapshotTs,
+            long manifestVersion,
+            @Nullable String nextCursor,
+            List<Hit> hits,
+            boolean windowExhausted,
+            @Nullable Long matchCount,
+            @Nullable Map<String, List<FacetCount>> facets,
+            @Nullable Explanation explain,
+            List<String> unknownFields,
+            Map<String, String> corrections) {
+        this(
+                snapshotTs,
+                manifestVersion,
+                nextCursor,
+                hits,
+                windowExhausted,
+                matchCount,
+                facets,
+                explain,
+                unknownFields,
+                corrections,
+                false);
     }
 
     public SearchResponse(

@@ -25,6 +25,7 @@ import io.tidemark.index.vector.Searches.Hit;
 import io.tidemark.index.vector.code.ProductQuantizer;
 import io.tidemark.index.vector.code.QueryCode;
 import io.tidemark.index.vector.code.VectorSpace;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -159,8 +160,14 @@ class VectorSearchTest {
             List<Hits> partitionHits = VectorSearch.searchBatch(tieredLayout.stream()
                     .map(partition -> withPartitions(query, List.of(partition)))
                     .toList());
-            assertThat(rankHits(partitionHits.stream().flatMap(Searches::streamHits), query))
-                    .isEqualTo(expected.get(i));
+            Hits.Builder merged = rankHits(partitionHits.stream().flatMap(Searches::streamHits), query).toBuilder();
+            partitionHits.stream()
+                    .map(Hits::getOmissionScore)
+                    .filter(score -> merged.getIdsCount() > 0
+                            && score >= merged.getScoresList().getLast())
+                    .max(Float::compare)
+                    .ifPresent(merged::setOmissionScore);
+            assertThat(merged.build()).isEqualTo(expected.get(i));
         }
     }
 
@@ -462,6 +469,51 @@ class VectorSearchTest {
                         .isEqualTo(results.get(i).getIdsCount() < exact.get(i).getIdsCount());
             }
         }
+    }
+
+    @Test
+    void fullPageReportsAnOmittedMatchThatItScores() {
+        List<VectorQuery> queries = createDeepQueries();
+        List<Hits> exact = searchExactly(queries);
+        List<Hits> results = searchInBatches(queries, 4);
+
+        assertThat(results).map(hits -> hits.getOmissionScore() > 0).contains(true, false);
+        assertThat(searchInBatches(queries, 1)).isEqualTo(results);
+        for (int i = 0; i < queries.size(); i++) {
+            assertThat(results.get(i).getIdsCount())
+                    .isEqualTo(queries.get(i).request().getHitCount());
+            if (results.get(i).getOmissionScore() > 0) {
+                assertThat(results.get(i).getIdsList())
+                        .isNotEqualTo(exact.get(i).getIdsList());
+            }
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "n19-vector-pages-omit-documents", message = "hits that no page has")
+    void approximatePagesSkipNoMatch() {
+        List<VectorQuery> queries = createDeepQueries();
+        List<Hits> exact = searchExactly(queries);
+        List<Hits> results = searchInBatches(queries, 4);
+
+        for (int i = 0; i < queries.size(); i++) {
+            assertThat(results.get(i).getIdsList())
+                    .as("hits that no page has")
+                    .containsAll(exact.get(i).getIdsList());
+        }
+    }
+
+    private List<VectorQuery> createDeepQueries() {
+        Random random = new Random(20);
+        return Stream.generate(() -> new VectorQuery(
+                        tieredLayout,
+                        LARGE_COLLECTION,
+                        LAST_TS,
+                        createRequest(createVector(random, 6), random.nextBoolean() ? 10 : 1_000)
+                                .build()))
+                .map(query -> withPartitionCount(query, LARGE_PARTITION_COUNT))
+                .limit(12)
+                .toList();
     }
 
     @Test

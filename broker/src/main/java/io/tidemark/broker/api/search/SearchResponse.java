@@ -37,6 +37,9 @@ public record SearchResponse(SearchPage page) implements JsonBody {
         if (page.isWindowExhausted()) {
             json.writeBooleanProperty("window_exhausted", true);
         }
+        if (page.omitsMatches()) {
+            json.writeBooleanProperty("omits_matches", true);
+        }
         if (!page.unknownFields().isEmpty()) {
             writeStrings(json, "unknown_fields", page.unknownFields());
         }

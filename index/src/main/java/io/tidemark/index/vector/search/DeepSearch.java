@@ -1,5 +1,6 @@
 package io.tidemark.index.vector.search;
 
+import io.tidemark.index.io.Columns;
 import io.tidemark.index.vector.code.ListScores;
 import io.tidemark.index.vector.code.QueryCode;
 import java.util.List;
@@ -71,9 +72,18 @@ final class DeepSearch implements LevelCollector.RowConsumer {
             if (isEligible(buffer.scores[i], listScore, level)) {
                 query.hits.offerHit(buffer.scores[i], source, buffer.rows[i]);
             } else {
-                query.hits.recordOmittedMatch();
+                query.hits.recordOmittedMatch(findHighestEligibleScore(buffer.scores[i], listScore, level));
             }
         }
+    }
+
+    /** Every row is eligible with a score of 0, and positive floats are ordered as their bits are. */
+    private float findHighestEligibleScore(float ineligibleScore, int listScore, int level) {
+        int endBits = Columns.findFirst(
+                0,
+                Float.floatToIntBits(ineligibleScore),
+                bits -> !isEligible(Float.intBitsToFloat(bits), listScore, level));
+        return Float.intBitsToFloat(endBits - 1);
     }
 
     private boolean isEligible(float score, int listScore, int level) {

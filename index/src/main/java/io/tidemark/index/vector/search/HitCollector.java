@@ -46,6 +46,9 @@ final class HitCollector {
     @GuardedBy("this")
     private boolean omitsMatches;
 
+    @GuardedBy("this")
+    private float omissionScore;
+
     HitCollector(VectorRequest request) {
         hitCount = request.getHitCount();
         topHits = new TopHits(hitCount, request.hasAfter() ? request.getAfter() : null);
@@ -91,8 +94,9 @@ final class HitCollector {
         }
     }
 
-    /** Records that a visible match is eligible for no page. */
-    synchronized void recordOmittedMatch() {
+    /** Records that a visible match is eligible for no page, and that every search whose hits go down to {@code reachedScore} scores it. */
+    synchronized void recordOmittedMatch(float reachedScore) {
+        omissionScore = Math.max(omissionScore, reachedScore);
         omitsMatches = true;
     }
 
@@ -152,9 +156,13 @@ final class HitCollector {
     synchronized Hits toHits() {
         drainPendingHits();
         Hits hits = topHits.toHits();
-        // Only a search that does not fill its page visits every row, so that all replicas agree on the flag.
-        return omitsMatches && hits.getIdsCount() < hitCount
-                ? hits.toBuilder().setOmitsMatches(true).build()
-                : hits;
+        // All replicas must agree. Only a search that does not fill its page visits every row.
+        boolean isFull = hits.getIdsCount() >= hitCount;
+        return !omitsMatches || (isFull && omissionScore < hits.getScores(hitCount - 1))
+                ? hits
+                : hits.toBuilder()
+                        .setOmitsMatches(!isFull)
+                        .setOmissionScore(omissionScore)
+                        .build();
     }
 }

@@ -12,6 +12,7 @@ import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.StoredDocuments;
 import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.api.proto.WordCounts;
 import io.tidemark.index.facet.FieldTypeFinder;
 import io.tidemark.index.keyword.KeywordBatch;
 import io.tidemark.index.keyword.KeywordComponent;
@@ -121,7 +122,10 @@ public final class CallExecutor {
     private static void completeCall(Call call, ReaderResponse.Builder response, List<Integer> fieldTypes) {
         call.checkResponseSize((long) response.getDocuments().getSerializedSize()
                 + response.getHits().getSerializedSize()
-                + response.getCandidates().size());
+                + response.getCandidates().size()
+                + response.getWordCountsList().stream()
+                        .mapToLong(WordCounts::getSerializedSize)
+                        .sum());
         call.complete(response.addAllFieldTypes(fieldTypes).build());
     }
 

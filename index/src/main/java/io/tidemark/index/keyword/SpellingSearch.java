@@ -1,6 +1,8 @@
 package io.tidemark.index.keyword;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.CorrectionLimits;
 import io.tidemark.api.TextFields;
 import io.tidemark.api.proto.SpellingRequest;
 import io.tidemark.api.proto.StatisticsRequest;
@@ -29,9 +31,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -44,8 +44,11 @@ import org.jspecify.annotations.Nullable;
 /** Answers a {@link SpellingRequest}. Only the visible rows that pass its filter count, in the searched text fields. Not thread-safe. */
 public final class SpellingSearch {
     private static final String STEP = "corrected 'typos'; retry, or raise it";
+    private static final int MAX_LOOKUP_TERM_COUNT = 1024;
 
     private final StatisticsRequest request;
+    private final @Nullable CompiledFilter compiledFilter;
+    private final CorrectionLimits limits = new CorrectionLimits();
     private final BooleanSupplier isAbandoned;
     private final List<SearchedBlock> blocks = new ArrayList<>();
     private final PostingBuffer buffer = new PostingBuffer();
@@ -56,6 +59,9 @@ public final class SpellingSearch {
 
     private SpellingSearch(StatisticsRequest request, BooleanSupplier isAbandoned) {
         this.request = request;
+        compiledFilter = request.getSpelling().hasFilter()
+                ? CompiledFilter.compileFilter(request.getSpelling().getFilter())
+                : null;
         this.isAbandoned = isAbandoned;
     }
 
@@ -67,7 +73,7 @@ public final class SpellingSearch {
             StatisticsRequest request,
             BooleanSupplier isAbandoned) {
         SpellingSearch search = new SpellingSearch(request, isAbandoned);
-        try (var _ = ProtectedRead.beginRead()) {
+        try (var _ = ProtectedRead.beginRenewableRead()) {
             return WorkMeter.runRead(isAbandoned, () -> {
                 for (PartitionSources<KeywordIndex> partition : partitions) {
                     partition.sources().forEach(source -> search.addBlocks(source, collectionId, snapshotTs));
@@ -85,13 +91,8 @@ public final class SpellingSearch {
             if (snapshot.rowCount > 0) {
                 int fieldMask = request.getTextFieldMask();
                 BlockSnapshot view = fieldMask == TextFields.ALL_FIELDS ? snapshot : snapshot.selectFields(fieldMask);
-                BlockFilter filter = request.getSpelling().hasFilter()
-                        ? new BlockFilter(
-                                view.block,
-                                collectionId,
-                                CompiledFilter.compileFilter(
-                                        request.getSpelling().getFilter()))
-                        : null;
+                BlockFilter filter =
+                        compiledFilter == null ? null : new BlockFilter(view.block, collectionId, compiledFilter);
                 IntFunction<ByteString> textReader = fieldMask == TextFields.ALL_FIELDS
                         ? source.textReader()
                         : row -> TextFields.selectFields(source.textReader().apply(row), fieldMask);
@@ -118,7 +119,7 @@ public final class SpellingSearch {
         SearchTimeout.checkTimeout(isAbandoned, STEP);
         TermBatch keys = TermBatch.copyOf(terms);
         for (SearchedBlock block : blocks) {
-            for (Postings postings : block.view().block.findTerms(keys, block.view().ranges)) {
+            for (Postings postings : block.view().findTerms(keys)) {
                 if (countDocuments(block, postings, 1) > 0) {
                     return true;
                 }
@@ -175,26 +176,24 @@ public final class SpellingSearch {
         List<SimilarWords.TermPattern> patterns = createSimilarWords(word).listPatterns();
         Map<ByteString, Long> counts = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
         for (SearchedBlock block : blocks) {
-            Set<ByteString> terms = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
-            for (SimilarWords.TermPattern pattern : patterns) {
-                SearchTimeout.checkTimeout(isAbandoned, STEP);
-                block.stored().visitSimilarTerms(pattern.matcher(), term -> {
-                    if (pattern.filter().test(term)) {
-                        terms.add(term);
-                    }
-                });
-            }
-            List<ByteString> candidates = List.copyOf(terms);
-            @Nullable
-            Postings[] postings = block.view().block.findTerms(TermBatch.copyOf(candidates), block.view().ranges);
-            for (int index = 0; index < candidates.size(); index++) {
-                long count = countDocuments(block, postings[index], Integer.MAX_VALUE);
-                if (count > 0) {
-                    counts.merge(candidates.get(index), count, Long::sum);
-                }
-            }
+            SearchTimeout.checkTimeout(isAbandoned, STEP);
+            block.stored()
+                    .visitSimilarTerms(
+                            patterns,
+                            terms -> Lists.partition(terms, MAX_LOOKUP_TERM_COUNT)
+                                    .forEach(candidates -> addCounts(block, candidates, counts)));
         }
         return counts;
+    }
+
+    private void addCounts(SearchedBlock block, List<ByteString> candidates, Map<ByteString, Long> counts) {
+        @Nullable Postings[] postings = block.view().findTerms(TermBatch.copyOf(candidates));
+        for (int index = 0; index < candidates.size(); index++) {
+            long count = countDocuments(block, postings[index], Integer.MAX_VALUE);
+            if (count > 0) {
+                limits.addCount(counts, candidates.get(index), count);
+            }
+        }
     }
 
     /** The result is exact if it is below {@code maxCount}. */

@@ -11,7 +11,6 @@ import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
-import io.tidemark.index.work.WorkMeter;
 import java.lang.ref.Reference;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -86,8 +85,6 @@ final class TermLookup {
 
     private void addBlock(BlockSnapshot snapshot, IntFunction<ByteString> textReader, int fieldMask) {
         rowCount += snapshot.rowCount;
-        // Deriving a view reads every row.
-        WorkMeter.recordWork(fieldMask == TextFields.ALL_FIELDS ? 0 : snapshot.rowCount);
         blocks.add(
                 fieldMask == TextFields.ALL_FIELDS
                         ? new SearchedBlock(snapshot, textReader)

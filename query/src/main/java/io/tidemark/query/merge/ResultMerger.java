@@ -1,13 +1,18 @@
 package io.tidemark.query.merge;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.CorrectionLimits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocuments;
+import io.tidemark.api.proto.WordCounts;
 import io.tidemark.query.batch.ByteStrings;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Merges the results of one query on disjoint sets of partitions. The operation is associative, so a reader's threads, mergers
@@ -32,9 +37,21 @@ public final class ResultMerger {
                 return part;
             }
             addFieldTypes(part, merged);
-            addWordCounts(part, merged);
         }
+        try {
+            addKindResults(parts, merged);
+        } catch (TidemarkException refusal) {
+            return createFailure(refusal);
+        }
+        return merged.build();
+    }
+
+    private static void addKindResults(List<ReaderResponse> parts, ReaderResponse.Builder merged) {
         ReaderResponse first = parts.getFirst();
+        CorrectionLimits limits = new CorrectionLimits();
+        for (int word = 0; word < first.getWordCountsCount(); word++) {
+            merged.addWordCounts(sumWordCounts(parts, word, limits));
+        }
         if (first.hasStatistics()) {
             merged.setStatistics(sumStatistics(parts));
         }
@@ -47,13 +64,8 @@ public final class ResultMerger {
                     .setUnreadIdCount(Math.max(
                             documents.getUnreadIdCount(), part.getDocuments().getUnreadIdCount())));
         } else if (first.hasHits()) {
-            try {
-                merged.setHits(mergeHits(Lists.transform(parts, ReaderResponse::getHits)));
-            } catch (TidemarkException refusal) {
-                return createFailure(refusal);
-            }
+            merged.setHits(mergeHits(Lists.transform(parts, ReaderResponse::getHits)));
         }
-        return merged.build();
     }
 
     public static Ranking<LaneHit> getRanking(Hits hits) {
@@ -70,13 +82,19 @@ public final class ResultMerger {
         }
     }
 
-    private static void addWordCounts(ReaderResponse part, ReaderResponse.Builder merged) {
-        for (int index = 0; index < part.getWordCountsCount(); index++) {
-            if (index == merged.getWordCountsCount()) {
-                merged.addWordCountsBuilder();
-            }
-            merged.getWordCountsBuilder(index).mergeFrom(part.getWordCounts(index));
+    private static WordCounts.Builder sumWordCounts(List<ReaderResponse> parts, int word, CorrectionLimits limits) {
+        List<WordCounts> partCounts = Lists.transform(parts, part -> part.getWordCounts(word));
+        WordCounts.Builder merged = WordCounts.newBuilder();
+        if (partCounts.stream().anyMatch(WordCounts::getIsPresent)) {
+            return merged.setIsPresent(true);
         }
+        Map<ByteString, Long> sums = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+        for (WordCounts counts : partCounts) {
+            for (int index = 0; index < counts.getCandidatesCount(); index++) {
+                limits.addCount(sums, counts.getCandidates(index), counts.getDocumentCounts(index));
+            }
+        }
+        return merged.addAllCandidates(sums.keySet()).addAllDocumentCounts(sums.values());
     }
 
     private static Statistics.Builder sumStatistics(List<ReaderResponse> parts) {

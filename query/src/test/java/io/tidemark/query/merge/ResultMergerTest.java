@@ -14,6 +14,7 @@ import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Sort;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.Value;
+import io.tidemark.api.proto.WordCounts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -134,6 +135,28 @@ class ResultMergerTest {
         for (long seed = 1; seed <= 100; seed++) {
             assertThat(mergeRandomly(new SplittableRandom(seed), parts)).isEqualTo(failure);
         }
+    }
+
+    @Test
+    void limitsTheUnionOfPossibleCorrections() {
+        ReaderResponse first = createWordCounts(0, 60_000);
+        WordCounts merged = ResultMerger.mergeResults(List.of(first, createWordCounts(40_000, 100_000)))
+                .getWordCounts(0);
+        assertThat(merged.getCandidatesCount()).isEqualTo(100_000);
+        assertThat(merged.getDocumentCounts(merged.getCandidatesList().indexOf(ByteString.copyFromUtf8("w50000"))))
+                .isEqualTo(2);
+        assertThat(ResultMerger.mergeResults(List.of(first, createWordCounts(40_000, 100_001)))
+                        .getFailure()
+                        .getMessage())
+                .contains("'typos'");
+    }
+
+    private static ReaderResponse createWordCounts(int startIndex, int endIndex) {
+        WordCounts.Builder counts = WordCounts.newBuilder();
+        for (int index = startIndex; index < endIndex; index++) {
+            counts.addCandidates(ByteString.copyFromUtf8("w" + index)).addDocumentCounts(1);
+        }
+        return ReaderResponse.newBuilder().addWordCounts(counts).build();
     }
 
     private static ReaderResponse mergeRandomly(RandomGenerator random, List<ReaderResponse> parts) {

@@ -4,11 +4,12 @@ import com.google.protobuf.ByteString;
 import io.tidemark.index.filter.RowOrder;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
-import io.tidemark.index.keyword.term.EditMatcher;
+import io.tidemark.index.keyword.term.SimilarWords.TermPattern;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.Rows;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -99,10 +100,11 @@ public abstract class Block {
      */
     public abstract Block selectFields(int fieldMask);
 
-    /** Passes each token that {@code matcher} accepts, whether or not a searched row has it. A field view does not support this. */
-    public void visitSimilarTerms(EditMatcher matcher, Consumer<ByteString> visitor) {
-        SegmentVocabularies.getVocabulary(this).visitSimilarTerms(matcher, visitor);
-    }
+    /**
+     * Passes each token that any of {@code patterns} selects once, in batches, whether or not a searched row has it. A field view does
+     * not support this.
+     */
+    public abstract void visitSimilarTerms(List<TermPattern> patterns, Consumer<List<ByteString>> visitor);
 
     /** No thread may append to the block while the result is in use. */
     public abstract TermCursor iterateTerms();

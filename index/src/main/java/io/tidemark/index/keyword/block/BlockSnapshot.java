@@ -62,6 +62,8 @@ public final class BlockSnapshot {
 
     /** Returns this snapshot of the result of {@link Block#selectFields}. */
     public BlockSnapshot selectFields(int fieldMask) {
+        // Deriving a view reads every row. It is not interrupted, so that the next search finds the result.
+        WorkMeter.recordWork(rowCount);
         Block view = block.selectFields(fieldMask);
         BlockSnapshot snapshot = view.latestViewSnapshot;
         if (snapshot == null

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.tidemark.index.keyword.block.BlockTerms;
 import io.tidemark.index.keyword.scan.BlockFilter;
 import io.tidemark.index.spi.RowSet;
-import io.tidemark.index.work.WorkMeter;
 import java.util.function.Predicate;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,6 @@ public final class TextScan {
         // Stored text is read fastest by rank.
         RowSet.visitBits(RankSets.findRanks(terms.getBlock(), rows, filter), rank -> {
             ByteString text = terms.textReader().apply(terms.getBlock().getSourceRowAtRank(rank));
-            WorkMeter.recordWork(text.size());
             isMatched[0] = condition.test(text);
             return !isMatched[0];
         });

@@ -13,7 +13,7 @@ import io.tidemark.index.keyword.block.TermCursor;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.keyword.term.Buffers;
-import io.tidemark.index.keyword.term.EditMatcher;
+import io.tidemark.index.keyword.term.SimilarWords.TermPattern;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.keyword.term.TermTable;
 import io.tidemark.index.keyword.term.TermWords;
@@ -23,6 +23,7 @@ import io.tidemark.index.spi.Rows;
 import io.tidemark.text.Analyzer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -337,9 +338,13 @@ public final class HeadBlock extends Block {
     }
 
     @Override
-    public synchronized void visitSimilarTerms(EditMatcher matcher, Consumer<ByteString> visitor) {
+    public void visitSimilarTerms(List<TermPattern> patterns, Consumer<List<ByteString>> visitor) {
+        visitor.accept(findSimilarTerms(patterns));
+    }
+
+    private synchronized List<ByteString> findSimilarTerms(List<TermPattern> patterns) {
         if (vocabulary == null) {
-            vocabulary = new Vocabulary();
+            vocabulary = new Vocabulary(EnumSet.allOf(Vocabulary.TermKind.class));
         }
         TermWords term = new TermWords();
         for (int ordinal = vocabulary.getAddedCount(); ordinal < dictionary.getTermCount(); ordinal++) {
@@ -349,7 +354,7 @@ public final class HeadBlock extends Block {
             }
             vocabulary.addTerm(term);
         }
-        vocabulary.visitSimilarTerms(matcher, visitor);
+        return vocabulary.findSimilarTerms(patterns);
     }
 
     @Override

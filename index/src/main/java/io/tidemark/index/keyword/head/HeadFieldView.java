@@ -8,9 +8,11 @@ import io.tidemark.index.keyword.block.TermCursor;
 import io.tidemark.index.keyword.postings.ArrayPostings;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
+import io.tidemark.index.keyword.term.SimilarWords.TermPattern;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.memory.Prefetcher;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +152,11 @@ final class HeadFieldView extends Block {
     @Override
     public Block selectFields(int fieldMask) {
         throw new UnsupportedOperationException("A field view has no views of its own");
+    }
+
+    @Override
+    public void visitSimilarTerms(List<TermPattern> patterns, Consumer<List<ByteString>> visitor) {
+        throw new UnsupportedOperationException("A field view cannot list its terms");
     }
 
     @Override

@@ -10,8 +10,10 @@ import io.tidemark.index.keyword.postings.MappedPostings;
 import io.tidemark.index.keyword.postings.PostingBuffer;
 import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.keyword.postings.PostingsEncoder;
+import io.tidemark.index.keyword.term.SimilarWords.TermPattern;
 import io.tidemark.index.keyword.term.TermBatch;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -127,6 +129,11 @@ final class FieldViewTerms implements SegmentTerms {
     @Override
     public int[] listNonAsciiInitials() {
         return stored.listNonAsciiInitials();
+    }
+
+    @Override
+    public void visitSimilarTerms(List<TermPattern> patterns, Consumer<List<ByteString>> visitor) {
+        throw new UnsupportedOperationException("A field view cannot list its terms");
     }
 
     @Override

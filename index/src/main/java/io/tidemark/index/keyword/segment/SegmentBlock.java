@@ -9,14 +9,17 @@ import io.tidemark.index.keyword.block.FieldTerms;
 import io.tidemark.index.keyword.block.TermCursor;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
+import io.tidemark.index.keyword.term.SimilarWords.TermPattern;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.Rows;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -186,6 +189,11 @@ public final class SegmentBlock extends Block {
     @Override
     public Block selectFields(int fieldMask) {
         return FieldViews.getView(this, fieldMask);
+    }
+
+    @Override
+    public void visitSimilarTerms(List<TermPattern> patterns, Consumer<List<ByteString>> visitor) {
+        dictionary.visitSimilarTerms(patterns, visitor);
     }
 
     @Override

@@ -4,8 +4,11 @@ import com.google.protobuf.ByteString;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.block.TermCursor;
 import io.tidemark.index.keyword.postings.Postings;
+import io.tidemark.index.keyword.term.SimilarWords.TermPattern;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.memory.Prefetcher;
+import java.util.List;
+import java.util.function.Consumer;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,8 @@ sealed interface SegmentTerms permits TermDictionary, FieldViewTerms {
     int addPrefixRows(ByteString prefix, FixedBitSet bits);
 
     int[] listNonAsciiInitials();
+
+    void visitSimilarTerms(List<TermPattern> patterns, Consumer<List<ByteString>> visitor);
 
     TermCursor iterateTerms();
 }

@@ -13,11 +13,13 @@ import io.tidemark.index.keyword.postings.PostingBuffer;
 import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.keyword.postings.ShortList;
 import io.tidemark.index.keyword.postings.UncheckedMemory;
+import io.tidemark.index.keyword.term.SimilarWords.TermPattern;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.keyword.term.TermWords;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.work.WorkMeter;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -57,6 +59,8 @@ final class TermDictionary implements SegmentTerms {
     private final long slotsAddress;
 
     private final int rowCount;
+    /** Guarded by the monitor. */
+    private @Nullable SegmentVocabularies vocabularies;
 
     TermDictionary(MemorySegment data, BlockFooter footer, LengthRange[] ranges, long hashSeed) {
         this.data = data;
@@ -215,6 +219,31 @@ final class TermDictionary implements SegmentTerms {
     }
 
     @Override
+    public void visitSimilarTerms(List<TermPattern> patterns, Consumer<List<ByteString>> visitor) {
+        getVocabularies().visitSimilarTerms(patterns, visitor);
+    }
+
+    private synchronized SegmentVocabularies getVocabularies() {
+        if (vocabularies == null) {
+            vocabularies = new SegmentVocabularies(this);
+        }
+        return vocabularies;
+    }
+
+    private PackedColumn openSamples() {
+        return PackedColumn.openColumn(data.asSlice(samplesOffset));
+    }
+
+    int countSamples() {
+        return openSamples().size();
+    }
+
+    /** Returns a cursor that starts at term {@code sample * SAMPLE_INTERVAL}. */
+    TermCursor iterateFromSample(int sample) {
+        return new RecordCursor(recordsOffset + openSamples().getLong(sample));
+    }
+
+    @Override
     public TermCursor iterateTerms() {
         return new RecordCursor(recordsOffset);
     }
@@ -222,7 +251,7 @@ final class TermDictionary implements SegmentTerms {
     /** Returns a cursor that reaches the first term from {@code prefix} within {@link #SAMPLE_INTERVAL} terms. */
     private RecordCursor seekSample(TermWords prefix) {
         TermWords term = new TermWords();
-        PackedColumn samples = PackedColumn.openColumn(data.asSlice(samplesOffset));
+        PackedColumn samples = openSamples();
         int laterSample = Columns.findFirst(0, samples.size(), sample -> {
             readTerm(recordsOffset + samples.getLong(sample), term);
             return term.compareBytes(prefix) > 0;

@@ -1,6 +1,7 @@
 package io.tidemark.index.keyword.term;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.index.work.WorkMeter;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.apache.lucene.util.ArrayUtil;
@@ -54,6 +55,7 @@ final class TermGroup {
 
     /** {@code signature} is that of the word of {@code matcher}, which permits one or two edits. */
     void visitSimilarTerms(EditMatcher matcher, long signature, Consumer<ByteString> visitor) {
+        WorkMeter.recordWork(termCount);
         for (int start = 0; start < termCount; start += Long.SIZE) {
             long candidates = findCandidates(start / Long.SIZE, signature, matcher.maxEditCount);
             for (; candidates != 0; candidates &= candidates - 1) {

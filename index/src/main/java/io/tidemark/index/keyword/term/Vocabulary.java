@@ -2,8 +2,15 @@ package io.tidemark.index.keyword.term;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Limits;
+import io.tidemark.index.keyword.term.SimilarWords.TermPattern;
+import io.tidemark.index.work.WorkMeter;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +28,25 @@ public final class Vocabulary {
 
     private static final int OVERHEAD_BYTES = 512;
 
+    private static final int MAX_SHORT_TERM_LENGTH = 24;
+
+    /** Codes and hashes can outnumber the words by far, and few corrections need them. */
+    public enum TermKind {
+        WORD,
+        CODE,
+        LONG
+    }
+
+    private final Set<TermKind> kinds;
     private final @Nullable TermGroup[] groups = new TermGroup[(MAX_TERM_LENGTH + 1) * (MAX_DIGIT_COUNT + 1)];
     private final BytesRef addedTerm = new BytesRef(MAX_TERM_BYTES + Long.BYTES);
     private final int[] addedCodePoints = new int[MAX_TERM_BYTES];
     private int addedCount;
+
+    /** Keeps only the terms of {@code kinds}. */
+    public Vocabulary(Set<TermKind> kinds) {
+        this.kinds = kinds;
+    }
 
     /** Returns the number of calls of {@link #addTerm}. */
     public int getAddedCount() {
@@ -42,29 +64,58 @@ public final class Vocabulary {
         }
         addedTerm.length = term.getByteCount();
         int length = EditMatcher.decodeTerm(addedTerm, addedCodePoints);
-        if (length <= MAX_TERM_LENGTH) {
-            int groupIndex = computeGroupIndex(length, countDigits(addedCodePoints, length));
+        int groupIndex = computeGroupIndex(length, countDigits(addedCodePoints, length));
+        if (length <= MAX_TERM_LENGTH && kinds.contains(getKind(groupIndex))) {
             TermGroup group = Objects.requireNonNullElseGet(groups[groupIndex], TermGroup::new);
             groups[groupIndex] = group;
             group.addTerm(addedTerm, TermGroup.computeSignature(addedCodePoints, length));
         }
     }
 
-    public void visitSimilarTerms(EditMatcher matcher, Consumer<ByteString> visitor) {
+    /** Returns the kinds of the terms that {@code patterns} can select. */
+    public static Set<TermKind> listSearchedKinds(List<TermPattern> patterns) {
+        Set<TermKind> searchedKinds = EnumSet.noneOf(TermKind.class);
+        for (TermPattern pattern : patterns) {
+            visitSearchedGroups(pattern.matcher(), groupIndex -> searchedKinds.add(getKind(groupIndex)));
+        }
+        return searchedKinds;
+    }
+
+    /** Returns the distinct terms that any of {@code patterns} selects. */
+    public List<ByteString> findSimilarTerms(List<TermPattern> patterns) {
+        Set<ByteString> terms = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
+        for (TermPattern pattern : patterns) {
+            visitSimilarTerms(pattern.matcher(), term -> {
+                WorkMeter.recordWork(WorkMeter.UNITS_PER_LOOKUP);
+                if (pattern.filter().test(term)) {
+                    terms.add(term);
+                }
+            });
+        }
+        return List.copyOf(terms);
+    }
+
+    void visitSimilarTerms(EditMatcher matcher, Consumer<ByteString> visitor) {
+        long signature = TermGroup.computeSignature(matcher.codePoints, matcher.codePoints.length);
+        visitSearchedGroups(matcher, groupIndex -> {
+            TermGroup group = groups[groupIndex];
+            if (group != null) {
+                group.visitSimilarTerms(matcher, signature, visitor);
+            }
+        });
+    }
+
+    private static void visitSearchedGroups(EditMatcher matcher, IntConsumer groupIndexVisitor) {
         int wordLength = matcher.codePoints.length;
         int editCount = matcher.maxEditCount;
         int wordDigitCount = countDigits(matcher.codePoints, wordLength);
-        long signature = TermGroup.computeSignature(matcher.codePoints, wordLength);
         for (int length = Math.max(1, wordLength - editCount);
                 length <= Math.min(MAX_TERM_LENGTH, wordLength + editCount);
                 length++) {
             for (int digitCount = Math.max(0, wordDigitCount - editCount);
                     digitCount <= Math.min(MAX_DIGIT_COUNT, wordDigitCount + editCount);
                     digitCount++) {
-                TermGroup group = groups[computeGroupIndex(length, digitCount)];
-                if (group != null) {
-                    group.visitSimilarTerms(matcher, signature, visitor);
-                }
+                groupIndexVisitor.accept(computeGroupIndex(length, digitCount));
             }
         }
     }
@@ -81,6 +132,13 @@ public final class Vocabulary {
 
     private static int computeGroupIndex(int length, int digitCount) {
         return length * (MAX_DIGIT_COUNT + 1) + digitCount;
+    }
+
+    private static TermKind getKind(int groupIndex) {
+        if (groupIndex / (MAX_DIGIT_COUNT + 1) > MAX_SHORT_TERM_LENGTH) {
+            return TermKind.LONG;
+        }
+        return groupIndex % (MAX_DIGIT_COUNT + 1) == MAX_DIGIT_COUNT ? TermKind.CODE : TermKind.WORD;
     }
 
     /** Returns at most {@link #MAX_DIGIT_COUNT}. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tidemark.index.keyword.block.FieldTerms;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -24,7 +25,7 @@ class VocabularyTest {
                 .limit(3_000)
                 .distinct()
                 .toList();
-        Vocabulary vocabulary = new Vocabulary();
+        Vocabulary vocabulary = new Vocabulary(EnumSet.allOf(Vocabulary.TermKind.class));
         for (String term : terms) {
             vocabulary.addTerm(TermWords.copyOf(ByteString.copyFromUtf8(term)));
             vocabulary.addTerm(TermWords.copyOf(ByteString.copyFromUtf8((char) FieldTerms.getTag(15) + term)));

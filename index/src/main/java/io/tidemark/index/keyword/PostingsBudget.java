@@ -3,7 +3,7 @@ package io.tidemark.index.keyword;
 import java.util.concurrent.Semaphore;
 
 /**
- * One {@link TermLookup}'s share of the heap that all searches may fill with postings. A lookup without room finds a block's
+ * One {@link TermLookup}'s share of the memory that all searches may fill with postings. A lookup without room finds a block's
  * postings again for each use, so no search waits or is refused. Not thread-safe.
  */
 final class PostingsBudget implements AutoCloseable {

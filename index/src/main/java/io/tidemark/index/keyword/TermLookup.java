@@ -39,6 +39,7 @@ final class TermLookup {
     private static final int SAMPLE_DIVISOR = 16;
 
     final long collectionId;
+    private final boolean hasFieldViews;
     /** Those that have searched rows: the sample, and then large ones first. */
     private final List<SearchedBlock> blocks = new ArrayList<>();
 
@@ -68,7 +69,8 @@ final class TermLookup {
     /** Captures the collection's blocks, or their views of {@code fieldMask}. */
     TermLookup(List<PartitionSources<KeywordIndex>> partitions, long collectionId, long snapshotTs, int fieldMask) {
         this.collectionId = collectionId;
-        if (fieldMask != TextFields.ALL_FIELDS) {
+        hasFieldViews = fieldMask != TextFields.ALL_FIELDS;
+        if (hasFieldViews) {
             FieldViews.recordSearch(collectionId, fieldMask);
         }
         for (PartitionSources<KeywordIndex> partition : partitions) {
@@ -146,7 +148,7 @@ final class TermLookup {
                     // The garbage collector frees the postings of a field view, which are read by address.
                     Reference.reachabilityFence(postings);
                 }
-                if (budget.tryReserve(estimateHeapBytes(postings))) {
+                if (budget.tryReserve(estimateSizeBytes(postings))) {
                     block.postings = postings;
                 } else if (!countsDocuments) {
                     return;
@@ -156,12 +158,12 @@ final class TermLookup {
     }
 
     /** Includes the copy of the array that {@link #viewBlocks} makes. */
-    private static long estimateHeapBytes(@Nullable Postings[] postings) {
-        long heapBytes = 2L * Integer.BYTES * postings.length;
+    private long estimateSizeBytes(@Nullable Postings[] postings) {
+        long sizeBytes = 2L * Integer.BYTES * postings.length;
         for (Postings termPostings : postings) {
-            heapBytes += termPostings == null ? 0 : termPostings.estimateHeapBytes();
+            sizeBytes += termPostings == null ? 0 : termPostings.estimateSizeBytes(hasFieldViews);
         }
-        return heapBytes;
+        return sizeBytes;
     }
 
     private void prefetchBlocks(int start, int end, TermBatch keys) {

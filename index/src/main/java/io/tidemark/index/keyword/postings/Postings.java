@@ -76,11 +76,17 @@ public abstract sealed class Postings permits ArrayPostings, MappedPostings {
         return directory[DIRECTORY_STRIDE * range.index() + COUNTED_START];
     }
 
-    /** Counts the postings of a head as its own, which they are in a field view. */
-    public final long estimateHeapBytes() {
-        return OVERHEAD_BYTES
-                + (long) Integer.BYTES * directory.length
-                + (this instanceof ArrayPostings array ? array.countArrayBytes() : 0);
+    /**
+     * Returns the heap and the direct memory that this object retains. It counts the array of a head as its own.
+     *
+     * @param isDerived true for the postings of a field view, which are in no file
+     */
+    public final long estimateSizeBytes(boolean isDerived) {
+        long objectBytes = OVERHEAD_BYTES + (long) Integer.BYTES * directory.length;
+        if (this instanceof ArrayPostings array) {
+            return objectBytes + array.countArrayBytes();
+        }
+        return objectBytes + (isDerived ? (long) getCountedBytes() + getSingleBytes() : 0);
     }
 
     /** Returns the number of rows that have the term. */

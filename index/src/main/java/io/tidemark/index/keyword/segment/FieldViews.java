@@ -52,10 +52,7 @@ public final class FieldViews {
     private static final Cache<TermKey, Postings> POSTINGS = FieldViews.<TermKey, Postings>configureCache(
                     (key, postings) -> Ints.saturatedCast(POSTINGS_OVERHEAD_BYTES
                             + key.token().size()
-                            + postings.estimateHeapBytes()
-                            + (postings instanceof MappedPostings
-                                    ? postings.getCountedBytes() + postings.getSingleBytes()
-                                    : 0)))
+                            + postings.estimateSizeBytes(/* isDerived= */ true)))
             .build();
 
     /** By collection id, the last few field masks that its searches have used. */

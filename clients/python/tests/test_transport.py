@@ -17,6 +17,7 @@ from tidemark import Client, TidemarkError
 
 COMMITTED = (200, '{"commit_ts": 7}')
 CONNECTION_CLOSED = (0, "")
+PROXY_RESPONSE = (200, '{"status": "maintenance"}')
 SLOW_RESPONSE = (200, "{}" + " " * 100)
 
 
@@ -46,7 +47,9 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "{}")
         self.server.paths.append(self.path)
-        if request.get("commit_deadline_ts") == 0 or self.path.endswith("?commit_deadline_ts=0"):
+        if self.server.replies == [PROXY_RESPONSE]:
+            status, body = PROXY_RESPONSE
+        elif request.get("commit_deadline_ts") == 0 or self.path.endswith("?commit_deadline_ts=0"):
             status, body = format_deadline_refusal(self.server.timestamps.pop(0))
         else:
             self.server.requests.append(request)
@@ -254,9 +257,11 @@ class TransportTest(unittest.TestCase):
             ("get_purge", 1),
             ("get_status",),
         ]:
-            self.server.replies[:] = [(200, '{"status": "maintenance"}')]
-            with self.subTest(name=name), self.assertRaisesRegex(TidemarkError, "without a valid Tidemark response"):
-                getattr(client, name)(*arguments)
+            self.server.replies[:] = [PROXY_RESPONSE]
+            with self.subTest(name=name):
+                with self.assertRaises(TidemarkError) as caught:
+                    getattr(client, name)(*arguments)
+                self.assertEqual(caught.exception.code, "no_response")
 
     def test_avoids_broker_that_refuses_slowly(self):
         isolated_server, isolated_url = self.start_server(is_stopping=False)

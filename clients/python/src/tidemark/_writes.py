@@ -202,7 +202,13 @@ class WriteSender:
 
     def _read_write_timestamp(self, path: str, timeout_ms: int) -> int:
         """An empty write with deadline 0 commits nothing, and needs no other access than the write itself."""
-        return self._read_timestamp("POST", path, {"commit_deadline_ts": 0, "timeout_ms": timeout_ms}, timeout_ms)
+        try:
+            return self._read_timestamp("POST", path, {"commit_deadline_ts": 0, "timeout_ms": timeout_ms}, timeout_ms)
+        except TidemarkError as error:
+            if error.is_outcome_unknown and error.retryable:
+                message = f"the write was not sent, because reading the cluster's timestamp failed with {error}"
+                raise _create_refusal(message) from error
+            raise
 
     def _read_timestamp(self, method: str, path: str, body: Body | None, timeout_ms: int) -> int:
         """Returns a timestamp that the cluster has reached, from the refusal of a request with deadline 0."""
@@ -212,9 +218,6 @@ class WriteSender:
             )
             ts = response["commit_ts"]
         except TidemarkError as error:
-            if error.is_outcome_unknown and error.retryable:
-                message = f"the write was not sent, because reading the cluster's timestamp failed with {error}"
-                raise _create_refusal(message) from error
             ts = _parse_latest_ts(error)
         return self._record_timestamp(ts)
 

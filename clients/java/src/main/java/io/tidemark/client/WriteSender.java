@@ -130,7 +130,8 @@ final class WriteSender {
         waitForPendingDeadlines(
                 Stream.of(key, new DocumentKey(path, ALL_IDS)), callFactory.apply(0), COLLECTION_TIMEOUT_MS);
         if (clock.needsSample()) {
-            readTimestamp(callFactory.apply(0));
+            // As for any repeatable call, a missing response is reported as such.
+            fetchTimestamp(callFactory.apply(0));
         }
         return new Attempts(callFactory, DEFAULT_TIMEOUT_MS, () -> Stream.of(key)).commitRequest(responseType);
     }
@@ -246,14 +247,10 @@ final class WriteSender {
                 "POST", path, Map.of("commit_deadline_ts", 0, "timeout_ms", timeoutMs), timeoutMs, true, "commit_ts");
     }
 
-    /** Returns a timestamp that the cluster has reached, from the refusal of {@code call}, whose deadline is 0. */
+    /** As {@link #fetchTimestamp}, but a missing response is a refusal, because the write has not been sent. */
     private long readTimestamp(Call call) {
         try {
-            // The additional attempt keeps one lost response from costing the write its only attempt.
-            int attemptCount = Math.max(2, options.maxAttemptCount());
-            return recordTimestamp(transport
-                    .executeAttempts(() -> call, attemptCount, CommitResponse.class)
-                    .commitTs());
+            return fetchTimestamp(call);
         } catch (TidemarkClientException failure) {
             if (failure.isOutcomeUnknown() && failure.getError().retryable()) {
                 throw createRefusal(
@@ -261,6 +258,19 @@ final class WriteSender {
                                 + failure.getMessage(),
                         failure);
             }
+            throw failure;
+        }
+    }
+
+    /** Returns a timestamp that the cluster has reached, from the refusal of {@code call}, whose deadline is 0. */
+    private long fetchTimestamp(Call call) {
+        try {
+            // The additional attempt keeps one lost response from costing the write its only attempt.
+            int attemptCount = Math.max(2, options.maxAttemptCount());
+            return recordTimestamp(transport
+                    .executeAttempts(() -> call, attemptCount, CommitResponse.class)
+                    .commitTs());
+        } catch (TidemarkClientException failure) {
             return recordTimestamp(parseLatestTs(failure));
         }
     }

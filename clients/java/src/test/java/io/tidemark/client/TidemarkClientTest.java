@@ -55,7 +55,9 @@ class TidemarkClientTest {
             try (exchange) {
                 String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
                 Reply reply;
-                if (body.contains("\"commit_deadline_ts\":0")
+                if (PROXY_REPLY.equals(replies.peek())) {
+                    reply = PROXY_REPLY;
+                } else if (body.contains("\"commit_deadline_ts\":0")
                         || "commit_deadline_ts=0"
                                 .equals(exchange.getRequestURI().getQuery())) {
                     reply = createDeadlineRefusal(Objects.requireNonNullElse(timestamps.poll(), 1L));
@@ -89,6 +91,7 @@ class TidemarkClientTest {
 
     @Test
     void noCallTakesTheJsonOfAProxyForSuccess() {
+        replies.add(PROXY_REPLY);
         try (TidemarkClient proxied =
                 new TidemarkClient(List.of(broker), ClientOptions.DEFAULT.withMaxAttemptCount(1))) {
             for (Runnable call : List.<Runnable>of(
@@ -104,7 +107,6 @@ class TidemarkClientTest {
                     () -> proxied.setNodeDraining("n", true),
                     proxied::getStatus,
                     proxied::checkReady)) {
-                replies.addAll(List.of(PROXY_REPLY, PROXY_REPLY));
                 assertThatThrownBy(call::run)
                         .isInstanceOfSatisfying(
                                 TidemarkClientException.class,

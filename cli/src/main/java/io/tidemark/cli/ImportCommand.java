@@ -171,13 +171,21 @@ public final class ImportCommand implements Callable<Integer> {
         PrintWriter errors = spec.commandLine().getErr();
         try (ProgressReporter _ = new ProgressReporter(errors, counts::getRowCount)) {
             reader.checkOptionsFitRows(inputs);
+            boolean sendsOpenBatches = true;
             try {
                 for (ImportInput input : inputs) {
                     reader.readOperations(input, target);
                 }
+            } catch (ImportException badRow) {
+                sendsOpenBatches = !reader.mayInvalidateEarlierRows(badRow);
+                throw badRow;
             } finally {
-                // Also after a bad row, so that exactly the rows before it are imported.
-                writer.flushBatches();
+                if (sendsOpenBatches) {
+                    // Also after a bad row, so that exactly the rows before it are imported.
+                    writer.flushBatches();
+                } else {
+                    writer.awaitSentBatches();
+                }
             }
         } catch (ImportException failure) {
             errors.printf(

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.tidemark.client.Json;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PipedWriter;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -163,5 +165,20 @@ class CommandOutcomeTest {
 
         assertThat(runCommand("import", file.toString())).isOne();
         assertThat(errors.toString()).contains("'\\u001b[2J\\u009b\\u000d'");
+    }
+
+    @Test
+    void versionedImportOfAPipeSendsNoOpenBatchAfterAdvisingAnOption() {
+        InputStream standardInput = System.in;
+        System.setIn(new ByteArrayInputStream("id,text,zip,at\na,refund,01234,1\nb,refund,K1A,1\n".getBytes(UTF_8)));
+        try {
+            assertThat(runCommand("import", "--version-column=at", "--attribute=zip:integer", "-"))
+                    .isOne();
+        } finally {
+            System.setIn(standardInput);
+        }
+
+        assertThat(errors.toString()).contains("Stopped after 0 documents", "zip:string");
+        assertThat(lastRequestBody).isEmpty();
     }
 }

@@ -211,6 +211,7 @@ class ClientCommandsTest {
                                 "--collection=zip",
                                 "--version-column=revision",
                                 "--attribute=zip:integer",
+                                "--batch-size=1",
                                 rows)
                         .errors())
                 .contains("zip:string");

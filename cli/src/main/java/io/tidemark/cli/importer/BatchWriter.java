@@ -118,6 +118,11 @@ public final class BatchWriter {
     /** Writes the remaining documents and waits for all batches. */
     public void flushBatches() {
         queues.forEach(BatchQueue::sendBatch);
+        awaitSentBatches();
+    }
+
+    /** Waits for the batches in flight, and leaves the open ones unsent. */
+    public void awaitSentBatches() {
         queues.forEach(BatchQueue::awaitBatch);
         flushListener.run();
     }

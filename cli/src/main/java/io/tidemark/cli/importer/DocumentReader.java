@@ -50,10 +50,7 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
                 sink);
     }
 
-    /**
-     * With versions, throws the first bad row's {@link ImportException} if it advises an option. That option may change how the
-     * rows before it are read, and once they are stored, their versions keep a repeated import from correcting them.
-     */
+    /** Throws the first bad row of the regular files if it {@link #mayInvalidateEarlierRows}. */
     public void checkOptionsFitRows(List<ImportInput> inputs) throws IOException {
         try {
             for (ImportInput input : inputs) {
@@ -62,10 +59,18 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
                 }
             }
         } catch (ImportException badRow) {
-            if (badRow.advisesOption()) {
+            if (mayInvalidateEarlierRows(badRow)) {
                 throw badRow;
             }
         }
+    }
+
+    /**
+     * An option that an error advises may change how the rows before it are read. Once they are stored, their versions keep a
+     * repeated import from correcting them.
+     */
+    public boolean mayInvalidateEarlierRows(ImportException badRow) {
+        return hasVersions() && badRow.advisesOption();
     }
 
     public boolean hasVersions() {

@@ -7,6 +7,7 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.ClusterHealth;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -134,13 +135,14 @@ class DevCommandTest {
             }
         }
         process = startCommand("dev");
+        long commitTs;
         try (JsonApi api = new JsonApi(waitForUrl(process))) {
             api.sendRequest("PUT", PATH, Map.of());
-            writeDocument(api, "a");
-            assertThat(searchIds(api, "keyword")).isSubsetOf("a");
+            commitTs = writeDocument(api, "a").required("commit_ts").asLong();
         }
         Path lastWrite = directory.resolve("data/nodes/dev/last-write");
-        while (Files.notExists(lastWrite)) {
+        while (lastWrite.toFile().length() == 0
+                || ByteBuffer.wrap(Files.readAllBytes(lastWrite)).getLong() < commitTs) {
             Thread.sleep(20);
         }
         process.destroyForcibly().waitFor();

@@ -106,8 +106,8 @@ public final class RollbackGuard implements AutoCloseable {
                 ? comparison.describeRollback()
                 : diskEvidence + " that the controllers lack, so they run on old copies of their disks. "
                         + StoreComparison.ROLLBACK_ADVICE
-                        // The only controller would discard the state that this advice is meant to keep.
-                        + (config.controllers().equals(List.of(config.getAddress()))
+                        // With one controller, as in dev, that directory can have the only copy of the log.
+                        + (config.controllers().size() == 1
                                 ? ""
                                 : ". If the controllers' disks are the intended ones, start this node with an empty --data-directory");
         if (isStoreChecked && config.roles().contains(Role.INDEXER)) {

@@ -23,6 +23,11 @@ public record ReindexInput(TidemarkClient client, String collection, CollectionI
     private static final int ESTIMATED_ROW_BYTES = 16 << 10;
     private static final int MAX_SWITCH_ATTEMPT_COUNT = 20;
 
+    /** After a round of this duration, a switch fits into the hold only by chance, and each attempt takes long. */
+    private static final long SLOW_ROUND_MS = 750;
+
+    private static final int MAX_SLOW_ATTEMPT_COUNT = 8;
+
     /** Limits the time in which the rounds reach the end of the feed, but stay too long for a switch. */
     private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(10);
 
@@ -70,6 +75,7 @@ public record ReindexInput(TidemarkClient client, String collection, CollectionI
         long throughTs = status.getCollection().getCreatedTs();
         int operationCount = 0;
         int attemptCount = 0;
+        int slowAttemptCount = 0;
         Stopwatch sinceProgress = Stopwatch.createStarted();
         while (true) {
             JsonNode step = client.advanceReindex(status.getCollection().getName(), throughTs, operationCount);
@@ -83,7 +89,8 @@ public record ReindexInput(TidemarkClient client, String collection, CollectionI
                     "The copy is %.1f s behind",
                     (step.required("latest_ts").longValue() - throughTs) / 1e6));
             if (step.required("held_writes").booleanValue()) {
-                if (++attemptCount == MAX_SWITCH_ATTEMPT_COUNT) {
+                slowAttemptCount += step.required("round_ms").longValue() >= SLOW_ROUND_MS ? 1 : 0;
+                if (++attemptCount == MAX_SWITCH_ATTEMPT_COUNT || slowAttemptCount == MAX_SLOW_ATTEMPT_COUNT) {
                     throw createSwitchFailure("interrupted " + attemptCount + " attempts to switch", step);
                 }
                 Thread.sleep(SWITCH_RETRY_DELAY);

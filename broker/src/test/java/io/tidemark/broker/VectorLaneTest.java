@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.VectorRequest;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -45,9 +46,13 @@ class VectorLaneTest extends BrokerFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void firstVectorPageSaysThatAReaderNoticedAnOmission(boolean isNoticed) {
+    void firstVectorPageSaysThatAReaderNoticedAnOmission(boolean isNoticed) throws IOException {
+        replaceReaders(List.of(ALL_PARTITIONS.subList(0, 4), ALL_PARTITIONS.subList(4, PARTITION_COUNT)));
         long commitTs = writeChunks();
-        omitBestDocument(_ -> isNoticed, /* reportsOmission= */ true);
+        // The scores of the page's hits, and of the one after them, go from 40 down to 30.
+        vectorReaders.getLast().interceptor = (_, response) -> response.toBuilder()
+                .setHits(response.getHits().toBuilder().setOmissionScore(isNoticed ? 30 : 29))
+                .build();
 
         JsonNode page = sendSearch(Map.of("mode", "vector", "min_ts", commitTs)).requireSuccess();
 
@@ -90,8 +95,7 @@ class VectorLaneTest extends BrokerFixture {
                     .clearScores()
                     .clearCommitTimestamps()
                     .setIsTruncated(false)
-                    .setOmitsMatches(isOmitted && reportsOmission && !all.getIsTruncated())
-                    .setOmissionScore(isOmitted && reportsOmission ? 35 : 0);
+                    .setOmitsMatches(isOmitted && reportsOmission);
             for (int index = 0; index < all.getIdsCount(); index++) {
                 if (all.getIds(index).toStringUtf8().equals("d-0")
                         ? !isOmitted && !excludesBest

@@ -137,7 +137,8 @@ public final class ResultMerger {
         }
         for (Hits part : parts) {
             merged.setMatchCount(merged.getMatchCount() + part.getMatchCount())
-                    .setOmitsMatches(merged.getOmitsMatches() || part.getOmitsMatches());
+                    .setOmitsMatches(merged.getOmitsMatches() || part.getOmitsMatches())
+                    .setOmissionScore(Math.max(merged.getOmissionScore(), part.getOmissionScore()));
         }
         for (int index = 0; index < first.getFacetsCount(); index++) {
             merged.addFacets(FacetMerger.mergeFacet(parts, index));

@@ -81,7 +81,6 @@ final class FakeManifests {
 
     synchronized Garbage getGarbage(boolean includeReferences) {
         Garbage.Builder garbage = Garbage.newBuilder().addAllObjectKeys(garbageKeys);
-        manifests.stream().filter(manifest -> manifest.getDamageCount() > 0).forEach(garbage::addDamagedManifests);
         if (includeReferences) {
             garbage.setNextAttemptId(nextAttemptId).addAllActiveAttemptIds(attemptIdByNode.values());
             manifests.stream()

@@ -39,9 +39,13 @@ final class ConnectionPool implements AutoCloseable {
         this.broker = broker;
     }
 
-    /** Sends the request once. Throws {@link TidemarkClientException} if no response arrives. */
     <T> T postRequest(String path, byte[] body, HttpClientResponseHandler<T> handler) {
-        ClassicHttpRequest request = new BasicClassicHttpRequest("POST", null, null, path);
+        return sendRequest("POST", path, body, handler);
+    }
+
+    /** Sends the request once. Throws {@link TidemarkClientException} if no response arrives. */
+    <T> T sendRequest(String method, String path, byte[] body, HttpClientResponseHandler<T> handler) {
+        ClassicHttpRequest request = new BasicClassicHttpRequest(method, null, null, path);
         request.addHeader("Host", broker.getAuthority());
         request.addHeader("Content-Length", body.length);
         request.setEntity(new ByteArrayEntity(body, ContentType.APPLICATION_JSON));

@@ -1,7 +1,9 @@
 package io.tidemark.benchmarks.replay;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.client.ApiError;
+import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.Json;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.SearchResponse;
@@ -9,17 +11,29 @@ import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.io.entity.EntityUtils;
 
-/** Sends searches and writes in a form that every release accepts. The Java client adds fields that older brokers refuse. */
+/** Sends creations, searches and writes in a form that every release accepts. The Java client adds fields that older brokers refuse. */
 public final class HttpEngine implements SearchEngine, AutoCloseable {
+    private static final int MAX_CREATION_ATTEMPT_COUNT = 20;
+    private static final Duration CREATION_RETRY_DELAY = Duration.ofMillis(500);
+
     @SuppressWarnings("ArrayRecordComponent") // The body is parsed once and never compared.
     record Response(int status, byte[] body) {
         static Response readResponse(ClassicHttpResponse response) throws IOException {
             return new Response(response.getCode(), EntityUtils.toByteArray(response.getEntity()));
+        }
+
+        byte[] getSuccessBody() {
+            if (status != 200) {
+                throw new TidemarkClientException(
+                        status, Json.MAPPER.readValue(body, ErrorResponse.class).error(), null);
+            }
+            return body;
         }
     }
 
@@ -28,14 +42,14 @@ public final class HttpEngine implements SearchEngine, AutoCloseable {
     private record ErrorResponse(ApiError error) {}
 
     private final List<ConnectionPool> brokers;
-    private final TidemarkEngine collectionCreator;
+    private final int documentsPerPartition;
     private final boolean usesBatches;
     private final Operation searches;
     private final Operation writes;
 
     /** @param usesBatches whether concurrent calls share requests to {@code /v1/batch}; otherwise each call is one HTTP request */
-    public HttpEngine(List<URI> brokerUrls, TidemarkEngine collectionCreator, boolean usesBatches) {
-        this.collectionCreator = collectionCreator;
+    public HttpEngine(List<URI> brokerUrls, int documentsPerPartition, boolean usesBatches) {
+        this.documentsPerPartition = documentsPerPartition;
         this.usesBatches = usesBatches;
         brokers = brokerUrls.stream().map(ConnectionPool::new).toList();
         searches = new Operation("/search");
@@ -44,7 +58,21 @@ public final class HttpEngine implements SearchEngine, AutoCloseable {
 
     @Override
     public void createCollection(Workload.CollectionLine collection) {
-        collectionCreator.createCollection(collection);
+        TidemarkEngine.createSizedCollection(
+                collection, documentsPerPartition, null, settings -> putCollection(collection.collection(), settings));
+    }
+
+    private void putCollection(String name, CollectionSettings settings) {
+        byte[] body = Json.MAPPER.writeValueAsBytes(settings);
+        for (int attempt = 1; ; attempt++) {
+            Response response =
+                    brokers.getFirst().sendRequest("PUT", "/v1/collections/" + name, body, Response::readResponse);
+            if (!List.of(429, 503, 504).contains(response.status()) || attempt == MAX_CREATION_ATTEMPT_COUNT) {
+                var _ = response.getSuccessBody();
+                return;
+            }
+            Uninterruptibles.sleepUninterruptibly(CREATION_RETRY_DELAY);
+        }
     }
 
     @Override
@@ -82,15 +110,7 @@ public final class HttpEngine implements SearchEngine, AutoCloseable {
                     ? batchSender.sendCall(path, body)
                     : brokers.get(Math.floorMod(callCount.getAndIncrement(), brokers.size()))
                             .postRequest(path, body, Response::readResponse);
-            if (response.status() != 200) {
-                throw new TidemarkClientException(
-                        response.status(),
-                        Json.MAPPER
-                                .readValue(response.body(), ErrorResponse.class)
-                                .error(),
-                        null);
-            }
-            return response.body();
+            return response.getSuccessBody();
         }
     }
 }

@@ -8,6 +8,7 @@ import io.tidemark.client.SearchResponse;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,19 +40,32 @@ public record TidemarkEngine(
                 Math.ceilDiv(documentCount, Math.max(documentsPerPartition, FULL_PARTITION_DOCUMENT_COUNT)));
     }
 
-    @Override
-    public void createCollection(Workload.CollectionLine collection) {
+    /** @param creator creates the collection with the given settings */
+    static void createSizedCollection(
+            Workload.CollectionLine collection,
+            int documentsPerPartition,
+            @Nullable Analyzer analyzer,
+            Consumer<CollectionSettings> creator) {
         long partitionCount = computePartitionCount(collection.expectedDocumentCount(), documentsPerPartition);
         CollectionSettings settings = SETTINGS.withAnalyzer(analyzer);
         try {
-            client.createCollection(collection.collection(), settings.withPartitions(Math.toIntExact(partitionCount)));
+            creator.accept(settings.withPartitions(Math.toIntExact(partitionCount)));
         } catch (TidemarkClientException e) {
             if (partitionCount == 1 || !e.getCode().equals("invalid_request")) {
                 throw e;
             }
             // The cluster has fewer partitions than the rule asks for.
-            client.createCollection(collection.collection(), settings);
+            creator.accept(settings);
         }
+    }
+
+    @Override
+    public void createCollection(Workload.CollectionLine collection) {
+        createSizedCollection(
+                collection,
+                documentsPerPartition,
+                analyzer,
+                settings -> client.createCollection(collection.collection(), settings));
         if (client.getCollection(collection.collection()).documentCount() > 0) {
             throw new IllegalStateException("collection " + collection.collection()
                     + " already holds documents; delete it, or pass --skip-load");

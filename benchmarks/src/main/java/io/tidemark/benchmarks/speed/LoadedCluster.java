@@ -11,7 +11,6 @@ import io.tidemark.benchmarks.replay.HttpEngine;
 import io.tidemark.benchmarks.replay.Loader;
 import io.tidemark.benchmarks.replay.Replayer;
 import io.tidemark.benchmarks.replay.RevisingSource;
-import io.tidemark.benchmarks.replay.TidemarkEngine;
 import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
@@ -50,8 +49,7 @@ final class LoadedCluster implements AutoCloseable {
         this.cpus = cpus;
         retryingClient = new TidemarkClient(cluster.getBrokers());
         statusClient = new TidemarkClient(cluster.getBrokers(), ClientOptions.NO_RETRIES);
-        TidemarkEngine collectionCreator = new TidemarkEngine(retryingClient, row.getDocumentsPerPartition(), null);
-        engine = new HttpEngine(cluster.getBrokers(), collectionCreator, usesBatches);
+        engine = new HttpEngine(cluster.getBrokers(), row.getDocumentsPerPartition(), usesBatches);
         CompletableFuture<RevisingSource> source = CompletableFuture.supplyAsync(() -> new RevisingSource(workload));
         ReferenceMirror mirror = new ReferenceMirror(retryingClient, null);
         referenceUpdater = new ReferenceUpdater(mirror);

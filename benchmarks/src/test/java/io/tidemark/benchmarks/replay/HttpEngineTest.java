@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import io.tidemark.client.Document;
 import io.tidemark.client.Json;
-import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
 import java.io.IOException;
@@ -67,8 +66,7 @@ class HttpEngineTest {
         server.start();
         List<URI> brokers =
                 List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
-        try (TidemarkClient client = new TidemarkClient(brokers);
-                HttpEngine engine = new HttpEngine(brokers, new TidemarkEngine(client, 1), usesBatches)) {
+        try (HttpEngine engine = new HttpEngine(brokers, 1, usesBatches)) {
             return engine.write("tickets", WriteRequest.ofUpserts(List.of(new Document("t-1", "Refund"))));
         } finally {
             server.stop(0);

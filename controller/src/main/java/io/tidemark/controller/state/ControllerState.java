@@ -235,9 +235,6 @@ public final class ControllerState {
         if (request.getIncludeReferences()) {
             ledger.writeReferences(garbage.addAllReferencedSegments(manifests.listSegmentNames()));
         }
-        manifests.listManifests().stream()
-                .filter(manifest -> manifest.getDamageCount() > 0)
-                .forEach(garbage::addDamagedManifests);
         return garbage.build();
     }
 

@@ -55,7 +55,7 @@ class DamageRecordsTest {
         reportDamagedObject("a1-output.rows");
         runForMinutes(120);
         assertThat(isLogTruncated()).isFalse();
-        assertThat(getGarbage().getDamagedManifestsList()).containsExactly(state.getManifest(0));
+        assertThat(state.getManifest(0).getDamageList()).hasSize(1);
 
         submitReport(ReportDamage.newBuilder().addValidKeys("a1-output.rows"));
         assertThat(getGarbage().getObjectKeysList()).containsExactly("a1-input.rows");

@@ -16,4 +16,5 @@ I rejected one snapshot for each collection, from several checkpoints: it is not
 damaged, rows are discarded at once as before; a run that finds no quiet round by `--timeout` then saves the other collections, and exits with 1.
 
 **Tests.** `BackupTest.aBackupHasACollectionThatIsReplacedDuringEveryFlush`, `BackupCopierTest.takesTheEarlierCatalogIfACollectionWasPublishedAfterTheFlush`,
-`CatalogHistoryTest`.
+`CatalogHistoryTest`. The first one depends on timing, and passed once with the rows discarded at once;
+`CatalogHistoryTest.flushesAndMergesKeepTheRowsOfADropUntilTheGcHorizonPassesIt` covers that part.

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -121,7 +122,9 @@ class BulkLoadTest {
                 .start(() -> runCommand("bulk-load", "--collection=copied --object-store=" + copy + arguments));
         try {
             // A later load into the store finishes meanwhile.
-            runCommand("bulk-load", "--collection=after" + arguments).requireSuccess();
+            startCommand("bulk-load", "--collection=after" + arguments)
+                    .get(2, TimeUnit.MINUTES)
+                    .requireSuccess();
             assertThat(Files.getLastModifiedTime(copy)).isEqualTo(modifiedTime);
             assertThat(load.isAlive()).as("the load waits for a checkpoint").isTrue();
         } finally {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.indexer.merge.SegmentPublisher;
 import io.tidemark.testsupport.FakeController;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,17 @@ class CatalogHistoryTest {
         hasDamage = false;
         controller.commitCut(TimeUnit.MINUTES.toMicros(5), true);
         assertThat(DroppedRows.canDiscardRows(controller, original.getId())).isTrue();
+    }
+
+    @Test
+    void flushesAndMergesKeepTheRowsOfADropUntilTheGcHorizonPassesIt() {
+        SegmentPublisher publisher = new SegmentPublisher(null, controller, null, _ -> {});
+        controller.dropCollection(original.getId());
+        assertThat(publisher.getRetention().isCollectionDropped()).rejects(original.getId());
+
+        controller.gcHorizonTs = controller.getDroppedTs(original.getId());
+
+        assertThat(publisher.getRetention().isCollectionDropped()).accepts(original.getId());
     }
 
     private Checkpoint replaceDuringFlush() {

@@ -86,6 +86,13 @@ class RequestFramingTest extends BrokerFixture {
     }
 
     @Test
+    void neverTakesABodyFromTheNextRequest() throws IOException {
+        String head =
+                "GET /healthz HTTP/1.1\r\nHost: localhost\r\nSec-WebSocket-Key1: 1\r\nsec-websocket-key2: 2\r\n\r\n";
+        assertThat(findStatuses(head + "12345678" + LAST_REQUEST)).containsExactly("400");
+    }
+
+    @Test
     void ignoresAnEmptyLineAfterABody() throws IOException {
         assertThat(findStatuses(WRITE + "Content-Length: 2\r\n\r\n{}\r\n" + LAST_REQUEST))
                 .containsExactly("200", "200");

@@ -179,6 +179,11 @@ final class RequestDecoder extends HttpRequestDecoder {
         if (hosts.size() != 1 || hosts.getFirst().isEmpty()) {
             return createMalformedFailure("send one Host header");
         }
+        if (headers.contains(HttpHeaderNames.SEC_WEBSOCKET_KEY1)
+                && headers.contains(HttpHeaderNames.SEC_WEBSOCKET_KEY2)) {
+            // Netty gives such a request a body of 8 bytes, which a proxy has sent as the start of the next request.
+            return createMalformedFailure("omit the headers Sec-WebSocket-Key1 and Sec-WebSocket-Key2");
+        }
         boolean isChunked = headers.contains(HttpHeaderNames.TRANSFER_ENCODING);
         if (isChunked
                 && !HttpHeaderValues.CHUNKED.contentEqualsIgnoreCase(

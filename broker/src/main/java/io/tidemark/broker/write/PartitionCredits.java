@@ -1,11 +1,12 @@
 package io.tidemark.broker.write;
 
 import io.tidemark.query.route.PartitionReplicas;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -26,7 +27,10 @@ final class PartitionCredits {
     private record CommittedWrite(long bytes, long commitTs, long admissionNanos) {}
 
     private static final class Account {
-        final Deque<CommittedWrite> committedWrites = new ArrayDeque<>();
+        /** A write with an unknown outcome has a future timestamp, and must not delay the credits of later writes. */
+        final Queue<CommittedWrite> committedWrites =
+                new PriorityQueue<>(Comparator.comparingLong(CommittedWrite::commitTs));
+
         long heldBytes;
         /** Readers apply such a collection on other threads, where it delays no other. */
         boolean hasCollectionBacklog;
@@ -104,12 +108,11 @@ final class PartitionCredits {
     }
 
     private void returnCredits(WriteFlow flow, Account account, long appliedTs, long nowNanos) {
-        Deque<CommittedWrite> writes = account.committedWrites;
+        Queue<CommittedWrite> writes = account.committedWrites;
         while (!writes.isEmpty()
-                && writes.getFirst().commitTs() <= appliedTs
-                && !(flow.isBulk()
-                        && progress.holdsBulkCredits(writes.getFirst().commitTs(), nowNanos))) {
-            CommittedWrite write = writes.removeFirst();
+                && writes.element().commitTs() <= appliedTs
+                && !(flow.isBulk() && progress.holdsBulkCredits(writes.element().commitTs(), nowNanos))) {
+            CommittedWrite write = writes.remove();
             account.heldBytes -= write.bytes();
             heldBytes -= write.bytes();
             // Without this factor, the limit would never fall while slow writes return their credits all at once.

@@ -132,15 +132,27 @@ final class WriteCredits {
 
         void recordCommit(long commitTs) {
             synchronized (WriteCredits.this) {
-                long nowNanos = ticker.read();
-                uncommittedCount--;
-                logProgressNanos = nowNanos;
-                cost.bytesByPartition()
-                        .forEach((partition, bytes) -> getCredits(partition, nowNanos)
-                                .recordCommit(cost.flow(), bytes, commitTs, admissionNanos));
+                logProgressNanos = ticker.read();
+                holdCreditsUntil(commitTs);
             }
         }
 
+        /** The write may commit at any timestamp up to {@code commitDeadlineTs}, so the readers must apply that one. */
+        void recordUnknownOutcome(long commitDeadlineTs) {
+            synchronized (WriteCredits.this) {
+                holdCreditsUntil(commitDeadlineTs);
+            }
+        }
+
+        private void holdCreditsUntil(long appliedTs) {
+            long nowNanos = ticker.read();
+            uncommittedCount--;
+            cost.bytesByPartition()
+                    .forEach((partition, bytes) -> getCredits(partition, nowNanos)
+                            .recordCommit(cost.flow(), bytes, appliedTs, admissionNanos));
+        }
+
+        /** Only for a write that never commits. */
         void recordFailure() {
             synchronized (WriteCredits.this) {
                 long nowNanos = ticker.read();

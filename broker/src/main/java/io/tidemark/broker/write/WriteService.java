@@ -1,6 +1,7 @@
 package io.tidemark.broker.write;
 
 import com.google.common.base.Ticker;
+import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.AcceptedLosses;
@@ -227,6 +228,9 @@ public final class WriteService {
         long commitTs;
         try {
             commitTs = appendRecord(record, deadline);
+        } catch (CommitUnknownException e) {
+            request.recordUnknownOutcome(e.getCommitDeadlineTs());
+            throw e;
         } catch (RuntimeException | Error e) {
             request.recordFailure();
             throw e;

@@ -44,6 +44,18 @@ class WriteCreditsTest {
     }
 
     @Test
+    void writeWithAnUnknownOutcomeDelaysNoLaterWritesCredits() {
+        requestCredits(IMPORT, 0, 1).recordUnknownOutcome(1_000);
+        commitTwoLargeWrites();
+        WriteCredits.Request waiting = requestCredits(IMPORT, 0, LARGE_BYTES);
+        assertThat(waiting.isAdmitted()).isFalse();
+
+        appliedTs = 2;
+        advanceTime(1);
+        assertThat(waiting.isAdmitted()).isTrue();
+    }
+
+    @Test
     void floodHoldsNeitherSmallWritesNorOtherPartitions() {
         commitTwoLargeWrites();
 

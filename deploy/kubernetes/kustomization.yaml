@@ -2,7 +2,7 @@
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: tidemark
-resources: [services.yaml, nodes.yaml, disruption-budgets.yaml]
+resources: [services.yaml, nodes.yaml, disruption-budgets.yaml, network-policy.yaml]
 patches:
   - path: node-patch.yaml
     target: { kind: StatefulSet }

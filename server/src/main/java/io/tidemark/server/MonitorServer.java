@@ -1,44 +1,80 @@
 package io.tidemark.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
+import io.grpc.netty.shaded.io.netty.bootstrap.ServerBootstrap;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelFuture;
+import io.grpc.netty.shaded.io.netty.channel.ChannelInitializer;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpServerCodec;
+import io.tidemark.server.MonitorConnection.Response;
 import java.io.IOException;
-import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.Executors;
+import java.util.SequencedSet;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Serves {@code --monitor-port} from before the roles start until the process ends. It reveals nothing about collections. */
+/**
+ * Serves {@code --monitor-port} from before the roles start until the process ends. It reveals nothing about collections.
+ *
+ * <p>The port has no key, so no client may keep a probe from its response: a new connection displaces the oldest, and each path
+ * has its own thread. These are platform threads, because virtual ones would wait behind a busy broker's requests.
+ */
 final class MonitorServer {
-    private static final String TEXT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+    static final int MAX_CONNECTION_COUNT = 256;
+
+    private static final long CONNECTION_TIMEOUT_SECONDS = 20;
+    private static final ThreadFactory THREADS =
+            Thread.ofPlatform().daemon().name("monitor-", 0).factory();
 
     private final NodeMetrics metrics = new NodeMetrics();
+    private final ThreadPoolExecutor readinessThread = createExecutor();
+    private final ThreadPoolExecutor metricsThread = createExecutor();
+    /** Oldest first. Confined to the event loop. */
+    private final SequencedSet<Channel> connections = new LinkedHashSet<>();
+
     private volatile Supplier<@Nullable NodeHealth> healthSource = () -> null;
+    private int port;
 
     private MonitorServer() {}
 
     static MonitorServer start(InetAddress address, int port) throws IOException {
-        // The JDK's server has no limits by default, and takes them only from these properties. The times are in
-        // seconds.
-        System.setProperty("jdk.httpserver.maxConnections", "128");
-        System.setProperty("sun.net.httpserver.maxReqTime", "10");
-        System.setProperty("sun.net.httpserver.maxRspTime", "10");
         MonitorServer monitor = new MonitorServer();
-        try {
-            HttpServer server = HttpServer.create(new InetSocketAddress(address, port), 0, "/", monitor::handleRequest);
-            // Virtual threads would wait behind a busy broker's requests.
-            server.setExecutor(Executors.newCachedThreadPool(
-                    Thread.ofPlatform().daemon().name("monitor-", 0).factory()));
-            server.start();
-        } catch (BindException failure) {
-            throw new IOException("Cannot listen on --monitor-port " + port + ": " + failure.getMessage(), failure);
+        EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, THREADS, NioIoHandler.newFactory());
+        ChannelFuture binding = new ServerBootstrap()
+                .group(eventLoop)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        monitor.acceptConnection(channel);
+                    }
+                })
+                .bind(address, port)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            var _ = eventLoop.shutdownGracefully();
+            throw new IOException(
+                    "Cannot listen on --monitor-port " + port + ": "
+                            + binding.cause().getMessage(),
+                    binding.cause());
         }
+        monitor.port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
         return monitor;
+    }
+
+    int getPort() {
+        return port;
     }
 
     /** @param healthSource returns null while the node starts */
@@ -46,28 +82,41 @@ final class MonitorServer {
         this.healthSource = healthSource;
     }
 
-    private void handleRequest(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            switch (exchange.getRequestURI().getPath()) {
-                case "/healthz" -> sendText(exchange, 200, "ok\n");
-                case "/readyz" -> {
-                    NodeHealth health = healthSource.get();
-                    List<String> problems = health == null ? List.of("The node is starting") : health.listProblems();
-                    sendText(
-                            exchange,
-                            problems.isEmpty() ? 200 : 503,
-                            problems.isEmpty() ? "ready\n" : String.join("\n", problems) + "\n");
-                }
-                case "/metrics" -> sendText(exchange, 200, metrics.scrapeMetrics(healthSource.get()));
-                default -> sendText(exchange, 404, "Unknown path; expected /healthz, /readyz or /metrics\n");
-            }
+    private static ThreadPoolExecutor createExecutor() {
+        return new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), THREADS);
+    }
+
+    private void acceptConnection(Channel channel) {
+        if (connections.size() == MAX_CONNECTION_COUNT) {
+            var _ = connections.removeFirst().close();
+        }
+        connections.add(channel);
+        Future<?> timeout =
+                channel.eventLoop().schedule(() -> channel.close(), CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        var _ = channel.closeFuture().addListener(_ -> {
+            connections.remove(channel);
+            timeout.cancel(false);
+        });
+        channel.pipeline().addLast(new HttpServerCodec(), new MonitorConnection(channel, this::routeRequest));
+    }
+
+    private void routeRequest(String path, MonitorConnection connection) {
+        switch (path) {
+            case "/healthz" -> connection.sendResponse(new Response(200, "ok\n"));
+            case "/readyz" -> connection.computeResponse(readinessThread, this::describeReadiness);
+            case "/metrics" ->
+                connection.computeResponse(
+                        metricsThread, () -> new Response(200, metrics.scrapeMetrics(healthSource.get())));
+            default ->
+                connection.sendResponse(new Response(404, "Unknown path; expected /healthz, /readyz or /metrics\n"));
         }
     }
 
-    private static void sendText(HttpExchange exchange, int status, String text) throws IOException {
-        byte[] body = exchange.getRequestMethod().equals("HEAD") ? new byte[0] : text.getBytes(UTF_8);
-        exchange.getResponseHeaders().set("Content-Type", TEXT_TYPE);
-        exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
-        exchange.getResponseBody().write(body);
+    private Response describeReadiness() {
+        NodeHealth health = healthSource.get();
+        List<String> problems = health == null ? List.of("The node is starting") : health.listProblems();
+        return problems.isEmpty()
+                ? new Response(200, "ready\n")
+                : new Response(503, String.join("\n", problems) + "\n");
     }
 }

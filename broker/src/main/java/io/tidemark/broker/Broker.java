@@ -172,7 +172,14 @@ public final class Broker implements AutoCloseable {
         RequestClassPreloader.exerciseCodecs();
         awaitReadiness(readiness);
         tree.setAcceptingBatches(true);
-        server = HttpServer.start(config.host(), config.httpPort(), credentials, routes, authenticator, metrics);
+        server = HttpServer.start(
+                config.host(),
+                config.httpPort(),
+                credentials,
+                routes,
+                authenticator,
+                name -> view.findCollection(name) != null,
+                metrics);
     }
 
     /** Serves one empty collection, with its own read queue and metrics. */

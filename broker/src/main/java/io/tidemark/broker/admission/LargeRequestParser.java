@@ -2,6 +2,7 @@ package io.tidemark.broker.admission;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.CollectionNames;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.platform.BackgroundThreads;
@@ -147,7 +148,7 @@ public final class LargeRequestParser {
 
     private static <T> T runWithPermit(
             CollectionSemaphores<String> permitsByCollection, String collectionName, long waitNanos, Supplier<T> task) {
-        Semaphore permits = permitsByCollection.getSemaphore(collectionName);
+        Semaphore permits = permitsByCollection.getSemaphore(CollectionNames.getBaseName(collectionName));
         if (!Uninterruptibles.tryAcquireUninterruptibly(permits, Duration.ofNanos(waitNanos))) {
             throw new TidemarkException(
                     ErrorCode.OVERLOADED,

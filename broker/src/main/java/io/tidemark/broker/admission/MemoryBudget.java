@@ -239,6 +239,11 @@ public final class MemoryBudget {
             this.collectionName = collectionName;
         }
 
+        /** Returns the empty string if this request counts towards no share. */
+        public String getShareName() {
+            return Objects.requireNonNullElse(collectionName, "");
+        }
+
         /** Moves the reserved bytes to the share of {@code collectionName}. Returns false if that share is exhausted. */
         public boolean tryTransferToCollection(String collectionName) {
             if ((heldBytes > 0 || smallBytes > 0) && !tryTransferBytes(this, collectionName)) {

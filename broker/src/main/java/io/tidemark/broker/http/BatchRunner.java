@@ -45,18 +45,20 @@ final class BatchRunner {
 
     /** A request that is authorized and has one of {@link #requestPermits}. */
     private record AdmittedRequest(
-            int index, Item item, TimedRoute timedRoute, JsonRoute route, String collectionName) {}
+            int index, Item item, TimedRoute timedRoute, JsonRoute route, String collectionName, String shareName) {}
 
     private record Outcome(int index, int status, JsonBody body, Reservation memory) {}
 
     private final RouteTable routes;
+    private final ShareNames shareNames;
     private final MemoryBudget memoryBudget;
     private final BrokerMetrics metrics;
     /** Bounds the memory that requests hold without a reservation, as the connection limit does outside batches. */
     private final SharedQuota requestPermits = new SharedQuota(
             Math.min(HttpServer.MAX_CONNECTION_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REQUEST));
 
-    BatchRunner(RouteTable routes, MemoryBudget memoryBudget, BrokerMetrics metrics) {
+    BatchRunner(RouteTable routes, ShareNames shareNames, MemoryBudget memoryBudget, BrokerMetrics metrics) {
+        this.shareNames = shareNames;
         this.routes = routes;
         this.memoryBudget = memoryBudget;
         this.metrics = metrics;
@@ -105,10 +107,10 @@ final class BatchRunner {
     }
 
     /**
-     * Returns the collection of the first request of a batch that starts with {@code prefix}, or the empty string if that
+     * Returns the share of the first request of a batch that starts with {@code prefix}, or the empty string if that
      * request is invalid or forbidden.
      */
-    String findFirstCollection(byte[] prefix, ApiKey key) {
+    String findFirstShare(byte[] prefix, ApiKey key) {
         try {
             RouteTable.Match match = routes.matchPath(BatchParser.parseFirstPath(prefix));
             TimedRoute route = match.routes().get(Method.POST);
@@ -116,7 +118,7 @@ final class BatchRunner {
                 return "";
             }
             route.policy().checkKey(key, match.parameter());
-            return match.parameter();
+            return shareNames.selectShare(route, match.parameter(), key);
         } catch (TidemarkException _) {
             return "";
         }
@@ -135,13 +137,13 @@ final class BatchRunner {
             AdmittedRequest request = admitRequest(index, items.get(index), key, outcomes);
             if (request != null) {
                 requestsByCollection
-                        .computeIfAbsent(request.collectionName(), _ -> new ArrayList<>())
+                        .computeIfAbsent(request.shareName(), _ -> new ArrayList<>())
                         .add(request);
             }
         }
         @Nullable BatchShare[] shares = new BatchShare[items.size()];
-        requestsByCollection.forEach((collectionName, requests) -> {
-            BatchShare share = new BatchShare(collectionName, bodyMemory, memoryBudget);
+        requestsByCollection.forEach((shareName, requests) -> {
+            BatchShare share = new BatchShare(shareName, bodyMemory, memoryBudget);
             requests.forEach(request -> share.addRequest(request.item().body()));
             if (share.tryTransferBodies()) {
                 for (AdmittedRequest request : requests) {
@@ -210,8 +212,9 @@ final class BatchRunner {
             }
             operation = route.operation();
             timedRoute.policy().checkKey(key, match.parameter());
-            RequestDispatcher.acquirePermit(requestPermits, match.parameter(), memoryBudget);
-            return new AdmittedRequest(index, item, timedRoute, route, match.parameter());
+            String shareName = shareNames.selectShare(timedRoute, match.parameter(), key);
+            RequestDispatcher.acquirePermit(requestPermits, shareName, memoryBudget);
+            return new AdmittedRequest(index, item, timedRoute, route, match.parameter(), shareName);
         } catch (RuntimeException e) {
             outcomes.add(describeFailure(index, operation, e));
             return null;
@@ -221,7 +224,7 @@ final class BatchRunner {
     private Outcome runRequest(AdmittedRequest request, ApiKey key, long arrivalNanos, DelayGuard delayGuard) {
         Reservation memory = memoryBudget.openReservation();
         try {
-            memory.setCollectionName(request.collectionName());
+            memory.setCollectionName(request.shareName());
             JsonBody body = request.route()
                     .handler()
                     .apply(new Exchange(

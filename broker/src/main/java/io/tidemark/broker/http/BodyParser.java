@@ -51,8 +51,8 @@ public record BodyParser<R>(
 
     /** {@code parseDeadline} applies until the request is parsed, and must not precede the request's own deadline. */
     public ParsedRequest<R> parseBody(Exchange exchange, byte[] body, ParserExecutor executor, Deadline parseDeadline) {
-        String name = exchange.pathParameter();
         Reservation memory = exchange.memory();
+        String name = memory.getShareName();
         Attempt<R> attempt;
         try (ReservationGuard guard = new ReservationGuard(memory)) {
             attempt = executor.runTask(name, body.length, parseDeadline, () -> tryParseBody(body, guard));

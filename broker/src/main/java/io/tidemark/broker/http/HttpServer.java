@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -115,6 +116,7 @@ public final class HttpServer implements AutoCloseable {
             @Nullable NodeCredentials credentials,
             List<Endpoint> endpoints,
             Authenticator authenticator,
+            Predicate<String> isExistingCollection,
             BrokerMetrics metrics)
             throws IOException {
 
@@ -127,6 +129,7 @@ public final class HttpServer implements AutoCloseable {
                 authenticator,
                 new BrowserGuard(credentials == null),
                 memoryBudget,
+                new ShareNames(isExistingCollection),
                 maxConnectionCount,
                 metrics);
         return new HttpServer(

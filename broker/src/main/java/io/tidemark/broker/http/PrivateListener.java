@@ -37,7 +37,8 @@ public final class PrivateListener implements AutoCloseable {
             throws IOException, GeneralSecurityException {
         this.metrics = metrics;
         socketFactory = credentials == null ? null : createSocketFactory(credentials);
-        server = HttpServer.start(HOST, 0, credentials, List.copyOf(routes), Authenticator.forSecret(secret), metrics);
+        server = HttpServer.start(
+                HOST, 0, credentials, List.copyOf(routes), Authenticator.forSecret(secret), _ -> true, metrics);
     }
 
     /** Trusts only this broker's own certificate. */

@@ -40,6 +40,7 @@ final class RequestDispatcher {
     private static final long LISTING_MEMORY_FACTOR = 4;
 
     private final RouteTable routeTable;
+    private final ShareNames shareNames;
     private final BatchRunner batchRunner;
     private final Authenticator authenticator;
     private final BrowserGuard guard;
@@ -57,16 +58,18 @@ final class RequestDispatcher {
             Authenticator authenticator,
             BrowserGuard guard,
             MemoryBudget memoryBudget,
+            ShareNames shareNames,
             int maxConnectionCount,
             BrokerMetrics metrics) {
         this.requestPermits = new SharedQuota(maxConnectionCount);
         this.authenticator = authenticator;
         this.guard = guard;
+        this.shareNames = shareNames;
         this.memoryBudget = memoryBudget;
         this.metrics = metrics;
         this.routeTable = new RouteTable(
                 Stream.concat(endpoints.stream(), Stream.of(new BatchRoute())).toList(), metrics);
-        this.batchRunner = new BatchRunner(routeTable, memoryBudget, metrics);
+        this.batchRunner = new BatchRunner(routeTable, shareNames, memoryBudget, metrics);
     }
 
     static TidemarkException createInternalFailure() {
@@ -135,13 +138,12 @@ final class RequestDispatcher {
             }
             operation = timedRoute.endpoint().operation();
             ApiKey key = authorizeRequest(request, timedRoute.policy(), match.parameter());
-            // A route without a collection has its own share, under a name that no collection can have.
-            String shareName = match.parameter().isEmpty() ? path : match.parameter();
+            String shareName = shareNames.selectShare(timedRoute, match.parameter(), key);
             byte[] prefix = {};
             if (timedRoute.endpoint() instanceof BatchRoute) {
                 // Until a batch is parsed, only the collection of its first request is known.
                 prefix = readBatchPrefix(requestBody, path);
-                shareName = MemoryBudget.getUploadShareName(batchRunner.findFirstCollection(prefix, key));
+                shareName = MemoryBudget.getUploadShareName(batchRunner.findFirstShare(prefix, key));
             }
             acquirePermit(requestPermits, shareName, memoryBudget);
             try (Reservation memory = memoryBudget.openReservation()) {

@@ -21,6 +21,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import tools.jackson.core.JsonGenerator;
@@ -62,6 +63,7 @@ abstract class HttpServerFixture {
                 new Authenticator((Path) null),
                 new BrowserGuard(true),
                 budget,
+                new ShareNames(Set.of("tickets", "manuals")::contains),
                 getMaxConnectionCount(),
                 metrics);
         server = new HttpServer(

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.node.NetworkLoop;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -95,6 +96,21 @@ class LateRequestTest extends BrokerFixture {
                     .matches("(?s)(HTTP/1.1 200 OK\r\n[^{]*\\{\"commit_ts\":\\d+}\\s*){2}");
         } finally {
             resumption.countDown();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "n6_delayed_http_request_undoes_later_ones", message = "the held write")
+    void aWriteThatTheNetworkHoldsDoesNotUndoALaterOne() throws IOException {
+        String request = formatRequest("POST", TICKETS + "/write", WRITE_BODY);
+        try (Socket socket = sendRawRequest(request.substring(0, request.length() - 1))) {
+            sendRequest("POST", TICKETS + "/write", WRITE_BODY.replace("older", "newer"))
+                    .requireSuccess();
+            socket.getOutputStream().write('}');
+
+            assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+                    .as("the held write")
+                    .isNotEqualTo("HTTP/1.1 200");
         }
     }
 

@@ -3,10 +3,12 @@ package io.tidemark.raft;
 import static io.tidemark.raft.RaftGroupFixture.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.cluster.MembershipChanges;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.raft.proto.MemberStatusRequest;
 import io.tidemark.raft.proto.RunRecord;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -58,6 +60,23 @@ class RestartProofTest {
             group.startNode(1);
             group.checkReplication(values);
         }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "n32_restart_beside_lost_member_stops_writes", message = "the members that it waits for")
+    void memberWithItsDiskRejoinsAfterAReboot() throws IOException {
+        group.stopNode(2);
+        group.stopNode(1);
+        group.startNode(1);
+
+        RecoveryGuard guard = group.getRatisMember(1).getGuard();
+        AWAIT.until(() -> guard.listPendingMembers().equals(Set.of(group.addresses.get(2)))
+                || group.getRatisMember(1).buildReport().getIsLive());
+        // The reply that completes a proof is recorded just before the guard opens.
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+        assertThat(guard.listPendingMembers())
+                .as("the members that it waits for")
+                .isEmpty();
     }
 
     /** The old node accepts connections and never replies, as a paused one does. */

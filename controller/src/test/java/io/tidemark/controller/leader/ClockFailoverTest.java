@@ -2,6 +2,7 @@ package io.tidemark.controller.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.cluster.Role;
@@ -18,6 +19,7 @@ import io.tidemark.controller.proto.ServerMessage;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.state.ControllerState;
 import io.tidemark.node.NodeConfig;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -253,6 +255,29 @@ class ClockFailoverTest {
         assertThatThrownBy(() -> Epochs.checkNotSkipped(
                         history, "snapshot_ts", restore.abandoned().getTs()))
                 .hasMessageContaining("skips from " + restore.backup().getTs());
+    }
+
+    @Test
+    @ExpectedFailure(bug = "n21_cursor_outlives_restart", message = "the age of a cursor")
+    void cursorsAgeThroughAnOutageWithAReboot() {
+        runTerm(5, new Member());
+        long startMicros = getRunningMicros();
+        nowMicros += 600 * SECOND_MICROS;
+        runTerm(3, new Member());
+
+        assertThat(getRunningMicros() - startMicros).as("the age of a cursor").isGreaterThan(600 * SECOND_MICROS);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "n17_restore_repeats_timestamps", message = "the refusal of an abandoned timestamp")
+    void aRestoreWithARebootAndASlowWallClockRepeatsNoTimestamp() {
+        long abandonedTs = restoreBackup(90, -90 * SECOND_MICROS).abandoned().getTs();
+        runTerm(100, leader);
+
+        EpochHistory history = state.buildFullView(0).getEpochHistory();
+        assertThat(catchThrowable(() -> Epochs.checkNotSkipped(history, "snapshot_ts", abandonedTs)))
+                .as("the refusal of an abandoned timestamp")
+                .isNotNull();
     }
 
     private ClientProtocol connectClient() {

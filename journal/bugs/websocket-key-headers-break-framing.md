@@ -5,8 +5,9 @@ on the same connection got 400.
 
 **Cause.** Netty gives such a request a body of 8 bytes, as a draft of WebSocket did. A proxy does not.
 
-**Fix.** `RequestDecoder` refuses the pair and closes the connection. Overriding the decoder's length was rejected, because `HttpUtil.getContentLength` has the same rule.
+**Fix.** `RequestDecoder` treats every request without `Content-Length` and `Transfer-Encoding` as empty, and removes the first header, because
+`HttpUtil.getContentLength` has the same rule. My first fix refused the pair with 400, although the request is valid HTTP.
 
-**Cost.** Such a request gets 400.
+**Cost.** None.
 
 **Test.** `RequestFramingTest.neverTakesABodyFromTheNextRequest`.

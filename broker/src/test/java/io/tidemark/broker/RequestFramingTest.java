@@ -89,7 +89,7 @@ class RequestFramingTest extends BrokerFixture {
     void neverTakesABodyFromTheNextRequest() throws IOException {
         String head =
                 "GET /healthz HTTP/1.1\r\nHost: localhost\r\nSec-WebSocket-Key1: 1\r\nsec-websocket-key2: 2\r\n\r\n";
-        assertThat(findStatuses(head + "12345678" + LAST_REQUEST)).containsExactly("400");
+        assertThat(findStatuses(head + LAST_REQUEST)).containsExactly("200", "200");
     }
 
     @Test

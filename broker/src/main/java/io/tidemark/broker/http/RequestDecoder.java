@@ -97,6 +97,13 @@ final class RequestDecoder extends HttpRequestDecoder {
         return head;
     }
 
+    /** RFC 9112, section 6.3. The superclass gives 8 bytes of the next request to a GET with two obsolete WebSocket keys. */
+    @Override
+    protected boolean isContentAlwaysEmpty(HttpMessage head) {
+        return !head.headers().contains(HttpHeaderNames.CONTENT_LENGTH)
+                && !head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING);
+    }
+
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) throws Exception {
         if (isDiscarding) {
@@ -125,6 +132,8 @@ final class RequestDecoder extends HttpRequestDecoder {
         for (int index = 0; index < messages.size(); index++) {
             if (messages.get(index) instanceof HttpRequest head) {
                 incompleteHead = null;
+                // HttpUtil.getContentLength would report those 8 bytes.
+                head.headers().remove(HttpHeaderNames.SEC_WEBSOCKET_KEY1);
                 FramingException failure = findFailure(head);
                 if (failure != null) {
                     head.setDecoderResult(DecoderResult.failure(failure));
@@ -178,11 +187,6 @@ final class RequestDecoder extends HttpRequestDecoder {
         List<String> hosts = headers.getAll(HttpHeaderNames.HOST);
         if (hosts.size() != 1 || hosts.getFirst().isEmpty()) {
             return createMalformedFailure("send one Host header");
-        }
-        if (headers.contains(HttpHeaderNames.SEC_WEBSOCKET_KEY1)
-                && headers.contains(HttpHeaderNames.SEC_WEBSOCKET_KEY2)) {
-            // Netty gives such a request a body of 8 bytes, which a proxy has sent as the start of the next request.
-            return createMalformedFailure("omit the headers Sec-WebSocket-Key1 and Sec-WebSocket-Key2");
         }
         boolean isChunked = headers.contains(HttpHeaderNames.TRANSFER_ENCODING);
         if (isChunked

@@ -1,10 +1,13 @@
 package io.tidemark.broker.http;
 
 import io.tidemark.api.proto.Filter;
+import io.tidemark.broker.search.Aggregation;
+import io.tidemark.broker.search.Boost;
 import io.tidemark.broker.search.FieldSelection;
 import io.tidemark.broker.search.GetRequest;
 import io.tidemark.broker.search.SearchRequest;
 import io.tidemark.broker.write.WriteRequest;
+import java.util.List;
 
 /** Estimates the heap of a request's objects without their strings' contents, which {@link BodyReader} has reserved. */
 public final class ParsedRequestSizes {
@@ -28,8 +31,22 @@ public final class ParsedRequestSizes {
 
     public static long estimateSearchBytes(SearchRequest request) {
         Filter filter = request.filter();
-        return VALUE_BYTES * countNames(request.response().fields())
-                + (filter == null ? 0 : estimateFilterBytes(filter));
+        Aggregation aggregation = request.response().aggregation();
+        long valueCount = (long) countNames(request.response().fields())
+                + request.searchFields().size()
+                + aggregation.facetFields().size()
+                + aggregation.facetIntervals().size();
+        for (List<String> group : request.syntax().synonyms()) {
+            valueCount += 1 + group.size();
+        }
+        long sizeBytes = VALUE_BYTES * valueCount + (filter == null ? 0 : estimateFilterBytes(filter));
+        for (Boost boost : request.reranking().boosts()) {
+            sizeBytes += switch (boost) {
+                case Boost.Decay _ -> VALUE_BYTES;
+                case Boost.Conditional conditional -> estimateFilterBytes(conditional.filter());
+            };
+        }
+        return sizeBytes;
     }
 
     private static int countNames(FieldSelection fields) {

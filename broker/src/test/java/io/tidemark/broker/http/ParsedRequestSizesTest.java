@@ -1,0 +1,67 @@
+package io.tidemark.broker.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.proto.Filter;
+import io.tidemark.broker.api.search.ReadParser;
+import io.tidemark.broker.query.ParsedQuery;
+import io.tidemark.broker.search.SearchRequest;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ParsedRequestSizesTest {
+    /** A string and a reference to it. */
+    private static final long MIN_ELEMENT_BYTES = 48;
+
+    private static final int ELEMENT_COUNT = 8;
+
+    /** An option with a {@code %s} for its list, and an element with a {@code %d}. */
+    private record Option(String format, String elementFormat) {}
+
+    private static final Map<String, Option> OPTIONS_BY_COMPONENT = Map.of(
+            "synonyms", new Option("'synonyms': [[%s]]", "'w%d'"),
+            "searchFields", new Option("'search_fields': [%s]", "'f%d'"),
+            "filter", new Option("'filter': {'field': 'f', 'in': [%s]}", "%d"),
+            "boosts", new Option("'boosts': [{'filter': {'field': 'f', 'in': [%s]}}]", "%d"),
+            "textNames", new Option("'fields': [%s]", "'texts.f%d'"),
+            "attributeNames", new Option("'fields': [%s]", "'attributes.f%d'"),
+            "facetFields", new Option("'facets': [%s]", "'f%d'"),
+            "facetIntervals", new Option("'facets': [%s]", "{'field': 'f%d', 'interval': 1}"));
+
+    @Test
+    void countsEveryElementOfEveryOption() {
+        assertThat(listVariableComponents(SearchRequest.class))
+                .as("the components that estimateSearchBytes must count")
+                .containsExactlyInAnyOrderElementsOf(OPTIONS_BY_COMPONENT.keySet());
+        OPTIONS_BY_COMPONENT.forEach(
+                (name, option) -> assertThat(estimateBytes(option, ELEMENT_COUNT) - estimateBytes(option, 1))
+                        .as(name)
+                        .isGreaterThanOrEqualTo(MIN_ELEMENT_BYTES * (ELEMENT_COUNT - 1)));
+    }
+
+    /** The terms of a {@link ParsedQuery} are reserved later, once it is analyzed. */
+    private static Stream<String> listVariableComponents(Class<?> recordType) {
+        return Arrays.stream(recordType.getRecordComponents()).flatMap(component -> {
+            Class<?> type = component.getType();
+            if (Stream.of(Collection.class, Map.class, Filter.class).anyMatch(base -> base.isAssignableFrom(type))) {
+                return Stream.of(component.getName());
+            }
+            return type.isRecord() && !type.equals(ParsedQuery.class) ? listVariableComponents(type) : Stream.empty();
+        });
+    }
+
+    private static long estimateBytes(Option option, int elementCount) {
+        String elements = IntStream.range(0, elementCount)
+                .mapToObj(index -> option.elementFormat().formatted(index))
+                .collect(Collectors.joining(","));
+        String body = "{'query': 'a', " + option.format().formatted(elements) + "}";
+        return ParsedRequestSizes.estimateSearchBytes(
+                ReadParser.parseSearch(body.replace('\'', '"').getBytes(UTF_8)));
+    }
+}

@@ -40,6 +40,12 @@ public final class LargeRequestParser {
     private static final Executor THREADS =
             Executors.newFixedThreadPool(THREAD_COUNT, BackgroundThreads.createLongTaskFactory("large-request-"));
 
+    /** One more thread than a collection's permits, so that one collection's queries delay no other's. */
+    private static final Executor TEXT_THREADS =
+            Executors.newFixedThreadPool(THREAD_COUNT + 1, BackgroundThreads.createLongTaskFactory("large-query-"));
+
+    private static final CollectionSemaphores<String> TEXT_PERMITS = new CollectionSemaphores<>(THREAD_COUNT);
+
     /** A page of long documents can take seconds, so each collection has threads of its own for them. */
     private static final CollectionSemaphores<String> PAGE_PERMITS = new CollectionSemaphores<>(2 * THREAD_COUNT);
 
@@ -66,8 +72,11 @@ public final class LargeRequestParser {
     public static <T> T parseJson(String collectionName, int sizeBytes, Deadline deadline, Supplier<T> parser) {
         return sizeBytes < MIN_JSON_BYTES
                 ? parser.get()
-                : runParser(
-                        collectionName, Math.min(MAX_READ_WAIT_NANOS, deadline.getRemainingNanos()), deadline, parser);
+                : runWithPermit(
+                        COLLECTION_PERMITS,
+                        collectionName,
+                        Math.min(MAX_READ_WAIT_NANOS, deadline.getRemainingNanos()),
+                        () -> runUntilDeadline(THREADS, deadline, ErrorCode.DEADLINE_EXCEEDED, parser));
     }
 
     /** As {@link #parseJson}, for the body of a write, whose timeout is {@code unavailable}. */
@@ -85,7 +94,18 @@ public final class LargeRequestParser {
     public static <T> T parseText(String collectionName, int sizeBytes, Deadline deadline, Supplier<T> parser) {
         return sizeBytes < MIN_TEXT_BYTES
                 ? parser.get()
-                : runParser(collectionName, deadline.getRemainingNanos() / 2, deadline, parser);
+                : runWithPermit(
+                        TEXT_PERMITS,
+                        collectionName,
+                        deadline.getRemainingNanos() / 2,
+                        () -> runUntilDeadline(TEXT_THREADS, deadline, ErrorCode.DEADLINE_EXCEEDED, parser));
+    }
+
+    /** A parser calls this for each element of its input, and thus ends at its request's deadline. */
+    public static void checkInterrupt() {
+        if (Thread.currentThread().isInterrupted()) {
+            throw new TidemarkException(ErrorCode.UNAVAILABLE, "The parser of the request was interrupted; retry");
+        }
     }
 
     /**
@@ -104,14 +124,6 @@ public final class LargeRequestParser {
     /** As {@link #analyzePage}, for merging or ranking serialized facets of {@code sizeBytes}. */
     public static <T> T processFacets(String collectionName, long sizeBytes, Deadline deadline, Supplier<T> task) {
         return sizeBytes < MIN_FACET_BYTES ? task.get() : runTask(FACET_PERMITS, collectionName, deadline, task);
-    }
-
-    private static <T> T runParser(String collectionName, long waitNanos, Deadline deadline, Supplier<T> parser) {
-        return runWithPermit(
-                COLLECTION_PERMITS,
-                collectionName,
-                waitNanos,
-                () -> runUntilDeadline(THREADS, deadline, ErrorCode.DEADLINE_EXCEEDED, parser));
     }
 
     private static <T> T runTask(

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.catalog.ClientVectors;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -128,7 +129,7 @@ public final class JsonInput {
 
     /** Moves to the next field's value and returns its name, or returns null at the end of the object. */
     public @Nullable String readFieldName() {
-        checkInterrupt();
+        LargeRequestParser.checkInterrupt();
         String name = parser.nextName();
         if (name != null) {
             // The parser's own limit counts characters.
@@ -142,15 +143,8 @@ public final class JsonInput {
 
     /** Moves to the next element, or returns false at the end of the array. */
     public boolean advanceElement() {
-        checkInterrupt();
+        LargeRequestParser.checkInterrupt();
         return parser.nextToken() != JsonToken.END_ARRAY;
-    }
-
-    /** The parser of a large body is interrupted at its request's deadline. */
-    private static void checkInterrupt() {
-        if (Thread.currentThread().isInterrupted()) {
-            throw new TidemarkException(ErrorCode.UNAVAILABLE, "The parser of the request was interrupted; retry");
-        }
     }
 
     public String readString() {

@@ -10,10 +10,17 @@ public final class AnalysisDeadline {
     private static final int TOKENS_PER_CHECK = 1_024;
 
     private final Deadline deadline;
+    private final String optionNames;
     private int tokenCount;
 
     public AnalysisDeadline(Deadline deadline) {
+        this(deadline, "'highlight' or 'explain'");
+    }
+
+    /** @param optionNames the search's options that need the analysis */
+    public AnalysisDeadline(Deadline deadline, String optionNames) {
         this.deadline = deadline;
+        this.optionNames = optionNames;
     }
 
     /** Throws {@code deadline_exceeded} once the deadline has passed. */
@@ -21,7 +28,7 @@ public final class AnalysisDeadline {
         if (deadline.getRemainingNanos() <= 0) {
             throw new TidemarkException(
                     ErrorCode.DEADLINE_EXCEEDED,
-                    "'highlight' or 'explain' did not finish within timeout_ms " + deadline.timeoutMs()
+                    optionNames + " did not finish within timeout_ms " + deadline.timeoutMs()
                             + "; raise it, or lower 'limit'");
         }
     }

@@ -10,6 +10,7 @@ import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.SpellingRequest;
 import io.tidemark.api.proto.TextConditions;
 import io.tidemark.api.proto.TextConditions.Phrase;
+import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.text.Analyzer;
 import io.tidemark.text.KanaVoicing;
 import io.tidemark.text.PhraseUnits;
@@ -131,7 +132,7 @@ public final class QueryParser {
         splitText(text);
         if (!syntax.synonyms().isEmpty()) {
             Synonyms synonyms = new Synonyms(syntax.synonyms(), analyzer);
-            ordinaryWords.forEach(word -> terms.addSynonyms(word.index(), synonyms));
+            terms.addSynonyms(ordinaryWords.stream().mapToInt(OrdinaryWord::index), synonyms);
         }
         boolean hasPrefix = syntax.hasPrefix()
                 && !lastOrdinaryWord.isEmpty()
@@ -217,6 +218,7 @@ public final class QueryParser {
     private void addTokens(ByteString text, PieceKind kind) {
         int firstWord = terms.countWords();
         Analyzer.splitText(analyzer, text, (role, buffer, offset, length, start, end) -> {
+            LargeRequestParser.checkInterrupt();
             ByteString unstemmed = ByteString.copyFrom(buffer, offset, length);
             ByteString token = role == TokenRole.WORD ? stemWord(unstemmed) : Analyzer.stemToken(analyzer, unstemmed);
             if (role == TokenRole.WORD) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.AnalyzerKind;
+import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.text.Analyzer;
 import io.tidemark.text.TokenRole;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class Synonyms {
     /** Throws {@code invalid_request} if an element is not one word, or has too many synonyms. */
     Synonyms(List<List<String>> groups, AnalyzerKind analyzer) {
         for (List<String> group : groups) {
+            LargeRequestParser.checkInterrupt();
             List<ByteString> tokens =
                     group.stream().map(text -> analyzeWord(text, analyzer)).toList();
             for (ByteString token : tokens) {

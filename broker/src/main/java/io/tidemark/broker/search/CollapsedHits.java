@@ -19,6 +19,9 @@ final class CollapsedHits {
     private static final int MAX_VALUE_COUNT = 100_000;
     private static final int MAX_VALUE_BYTES = 4 << 20;
 
+    /** A value or a hit, its string and its entry in a tree. */
+    private static final long ENTRY_BYTES = 160;
+
     private final String field;
     private final List<RankedHit> hits = new ArrayList<>();
     private final Set<ByteString> ids = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
@@ -31,6 +34,10 @@ final class CollapsedHits {
 
     List<RankedHit> getHits() {
         return hits;
+    }
+
+    long estimateHeapBytes() {
+        return ENTRY_BYTES * (hits.size() + (long) values.size()) + Character.BYTES * valueBytes;
     }
 
     boolean hasHitWithoutValue(ByteString id) {

@@ -42,9 +42,11 @@ final class HitAttributes {
     static double computeMultiplier(List<Boost> boosts, StoredDocument document) {
         double sum = 0;
         int filterMask = document.getPassedFilterMask();
+        Attributes attributes = parseAttributes(document);
         for (Boost boost : boosts) {
             switch (boost) {
-                case Boost.Decay decay -> sum += decay.weight() * computeFactor(decay, document);
+                case Boost.Decay decay ->
+                    sum += decay.weight() * computeFactor(decay, findAttribute(attributes, decay.field()));
                 case Boost.Conditional conditional -> {
                     sum += conditional.weight() * (filterMask & 1);
                     filterMask >>>= 1;
@@ -54,20 +56,22 @@ final class HitAttributes {
         return 1 + sum;
     }
 
-    private static double computeFactor(Boost.Decay decay, StoredDocument document) {
+    private static double computeFactor(Boost.Decay decay, Value value) {
         double distance = Double.POSITIVE_INFINITY;
-        for (Value value : listValues(document, decay.field())) {
-            if (Numbers.isNumber(value)) {
-                double number = value.hasIntegerValue() ? (double) value.getIntegerValue() : value.getDecimalValue();
-                distance = Math.min(distance, Math.abs(number - decay.origin()));
-            }
+        if (Numbers.isNumber(value)) {
+            double number = value.hasIntegerValue() ? (double) value.getIntegerValue() : value.getDecimalValue();
+            distance = Math.abs(number - decay.origin());
+        }
+        var elements = value.getIntegerList();
+        for (int index = 0; index < elements.getValuesCount(); index++) {
+            distance = Math.min(distance, Math.abs((double) elements.getValues(index) - decay.origin()));
         }
         return StrictMath.pow(0.5, distance / decay.halfLife());
     }
 
     /** Returns the attribute's scalar or its array's elements, with numbers normalized. */
     static List<Value> listValues(StoredDocument document, String field) {
-        Value value = findAttribute(document, field);
+        Value value = findAttribute(parseAttributes(document), field);
         return switch (value.getKindCase()) {
             case KIND_NOT_SET -> List.of();
             case STRING_VALUE, INTEGER_VALUE, BOOLEAN_VALUE -> List.of(value);
@@ -84,15 +88,18 @@ final class HitAttributes {
         };
     }
 
-    private static Value findAttribute(StoredDocument document, String field) {
-        try {
-            for (Attribute attribute :
-                    Attributes.parseFrom(document.getAttributes()).getEntriesList()) {
-                if (attribute.getName().equals(field)) {
-                    return attribute.getValue();
-                }
+    private static Value findAttribute(Attributes attributes, String field) {
+        for (Attribute attribute : attributes.getEntriesList()) {
+            if (attribute.getName().equals(field)) {
+                return attribute.getValue();
             }
-            return Value.getDefaultInstance();
+        }
+        return Value.getDefaultInstance();
+    }
+
+    private static Attributes parseAttributes(StoredDocument document) {
+        try {
+            return Attributes.parseFrom(document.getAttributes());
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("A stored document has malformed attributes", e);
         }

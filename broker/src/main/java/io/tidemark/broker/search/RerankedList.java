@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,14 +99,17 @@ final class RerankedList {
 
     private List<FetchedHit> boostHits(List<RankedHit> hits) {
         List<FetchedHit> window = new ArrayList<>(hits.size());
-        for (FetchedHit fetched : fetchHits(hits)) {
+        List<FetchedHit> fetchedHits = fetchHits(hits);
+        read.visitAttributes(Lists.transform(fetchedHits, FetchedHit::document), index -> {
+            FetchedHit fetched = fetchedHits.get(index);
             RankedHit hit = fetched.hit();
             double multiplier =
                     HitAttributes.computeMultiplier(request.reranking().boosts(), fetched.document());
             float score = (float) (hit.score() < 0 ? hit.score() / multiplier : hit.score() * multiplier);
             window.add(new FetchedHit(
                     new RankedHit(hit.id(), hit.commitTs(), score, hit.keyword(), hit.vector()), fetched.document()));
-        }
+            return true;
+        });
         window.sort((left, right) -> Scored.compareRanks(left.hit(), right.hit()));
         return window;
     }
@@ -158,9 +162,22 @@ final class RerankedList {
     }
 
     private void offerHits(List<FetchedHit> hits, CollapsedHits collapsed) {
-        for (int index = 0; index < hits.size() && collapsed.getHits().size() < requiredCount; index++) {
-            collapsed.offerHit(hits.get(index).hit(), hits.get(index).document());
-        }
+        fillList(
+                collapsed,
+                Lists.transform(hits, FetchedHit::document),
+                index -> collapsed.offerHit(
+                        hits.get(index).hit(), hits.get(index).document()));
+    }
+
+    /** Passes the indexes of {@code documents} to {@code offer} until {@code collapsed} is complete, and reserves its growth. */
+    private void fillList(CollapsedHits collapsed, List<StoredDocument> documents, IntConsumer offer) {
+        long previousBytes = collapsed.estimateHeapBytes();
+        read.visitAttributes(documents, index -> {
+            offer.accept(index);
+            return collapsed.getHits().size() < requiredCount;
+        });
+        long addedBytes = collapsed.estimateHeapBytes() - previousBytes;
+        read.reserveResponseBytes(memory, addedBytes, addedBytes);
     }
 
     /** Vector readers cannot apply text conditions, so such a lane ends with its window. */
@@ -197,7 +214,7 @@ final class RerankedList {
             List<RankedHit> hits = convertHits(lane, result.hits(), size);
             List<StoredDocument> documents = fetchAttributes(
                     hits, new Reranking(List.of(), request.reranking().collapseField()));
-            for (int index = 0; index < hits.size() && collapsed.getHits().size() < requiredCount; index++) {
+            fillList(collapsed, documents, index -> {
                 int keptCount = collapsed.getHits().size();
                 int rank = rankOffset + keptCount + 1;
                 LaneHit hit = result.hits().get(index);
@@ -208,7 +225,7 @@ final class RerankedList {
                     PageRanking.checkSortKeys(result.hits()
                             .subList(index, Math.min(index + 2, result.hits().size())));
                 }
-            }
+            });
             if (result.hits().size() <= size) {
                 // Eligibility depends on the filter, so a round's flag does not cover the documents before its start.
                 if (lane == Lane.VECTOR && !request.exact() && (after != null || result.omitsMatches())) {

@@ -72,7 +72,9 @@ public record SearchRequest(
     <T> T runParser(String collectionName, Deadline deadline, Supplier<T> parser) {
         int size = query().size();
         for (List<String> group : syntax.synonyms()) {
-            size += group.stream().mapToInt(String::length).sum();
+            // Each word of a group is related to each other one.
+            size += group.size() * group.size()
+                    + group.stream().mapToInt(String::length).sum();
         }
         return LargeRequestParser.parseText(collectionName, size, deadline, parser);
     }

@@ -12,9 +12,11 @@ import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StatisticsRequest;
+import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.broker.admission.AdmissionController.Permit;
 import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
+import io.tidemark.broker.query.AnalysisDeadline;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.route.OutageDiagnosis;
@@ -26,7 +28,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** An admitted read of one collection at one snapshot. Closing it releases its permits. Confined to one thread. */
 final class SnapshotRead implements AutoCloseable {
@@ -150,6 +154,25 @@ final class SnapshotRead implements AutoCloseable {
             }
         }
         return LargeRequestParser.processFacets(collection.getName(), sizeBytes, deadline, task);
+    }
+
+    /**
+     * Passes the indexes of {@code documents} to {@code visitor} until it returns false, on a thread that suits the size of
+     * their attributes. Throws {@code deadline_exceeded} at the deadline.
+     */
+    void visitAttributes(List<StoredDocument> documents, IntPredicate visitor) {
+        long sizeBytes = documents.stream()
+                .mapToLong(document -> document.getAttributes().size())
+                .sum();
+        AnalysisDeadline analysisDeadline = new AnalysisDeadline(deadline, "'boosts' or 'collapse'");
+        var _ = LargeRequestParser.analyzePage(
+                collection.getName(),
+                sizeBytes,
+                deadline,
+                () -> IntStream.range(0, documents.size()).allMatch(index -> {
+                    analysisDeadline.checkExpiry();
+                    return visitor.test(index);
+                }));
     }
 
     SearchRequest bindRequest(SearchRequest request) {

@@ -6,6 +6,7 @@ import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.SpellingRequest;
 import io.tidemark.api.proto.StatisticsRequest;
 import io.tidemark.api.proto.WordCounts;
+import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.query.CorrectableWords;
 import io.tidemark.text.Analyzer;
 import java.util.ArrayDeque;
@@ -34,8 +35,15 @@ record TypoCorrector(SnapshotRead read, SearchRequest request) {
         List<WordCounts> counts = countWords(words, correctable.spellings(), /* listsCandidates= */ true);
         Map<ByteString, Deque<ByteString>> candidatesByWord = new LinkedHashMap<>();
         for (int index = 0; index < words.size(); index++) {
-            if (!counts.get(index).getIsPresent()) {
-                candidatesByWord.put(words.get(index).getText(), rankCandidates(counts.get(index)));
+            WordCounts wordCounts = counts.get(index);
+            if (!wordCounts.getIsPresent()) {
+                candidatesByWord.put(
+                        words.get(index).getText(),
+                        LargeRequestParser.analyzePage(
+                                read.getCollection().getName(),
+                                wordCounts.getSerializedSize(),
+                                read.getDeadline(),
+                                () -> rankCandidates(wordCounts)));
             }
         }
         if (Analyzer.hasStemming(read.getCollection().getAnalyzer())) {

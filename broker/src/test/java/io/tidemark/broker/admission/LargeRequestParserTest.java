@@ -49,6 +49,29 @@ class LargeRequestParserTest {
     }
 
     @Test
+    void oneCollectionsQueriesLeaveAThreadForTheOthers() throws InterruptedException {
+        int permitCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+        CountDownLatch started = new CountDownLatch(permitCount);
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        for (int count = 0; count < permitCount; count++) {
+            Thread.startVirtualThread(() -> LargeRequestParser.parseText("busy", 1 << 20, deadline, () -> {
+                started.countDown();
+                return release.join();
+            }));
+        }
+        try {
+            started.await();
+            assertThat(LargeRequestParser.parseText("other", 1 << 20, Deadline.startNow(10_000), () -> true))
+                    .isTrue();
+            assertThatThrownBy(() -> LargeRequestParser.parseText(
+                            "busy~0000000000000001", 1 << 20, Deadline.startNow(1), () -> true))
+                    .hasMessageContaining("too many large requests");
+        } finally {
+            release.complete(true);
+        }
+    }
+
+    @Test
     void aRefusalReachesTheCallerUnchanged() {
         TidemarkException refusal = new TidemarkException(ErrorCode.INVALID_REQUEST, "'query' is required");
         assertThatThrownBy(() -> LargeRequestParser.parseJson("tickets", 100_000, deadline, () -> {

@@ -23,7 +23,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeAll;
@@ -112,6 +116,7 @@ class OpenApiTest {
                  'patches': [{'id': '6', 'attributes': {'n': null}}, {'id': '8', 'vector': [1, 0], 'if_commit_ts': 1}],
                  'timeout_ms': 30000}""").get("commit_ts").asLong();
         callSearches(commitTs);
+        callApproximateSearches();
         callOperation("search", "a", """
                 {'query': 'ketle', 'mode': 'keyword', 'typos': true, 'synonyms': [['kettle', 'pot']], 'collapse': 'tags',
                  'boosts': [{'field': 'n', 'origin': 1, 'half_life': 2, 'weight': 1}], 'min_ts': %d}""".formatted(commitTs));
@@ -275,6 +280,32 @@ class OpenApiTest {
                                 .body())
                         .contains("\"pending_groups\":[]"));
         callOperation("replace_member", "", body);
+    }
+
+    /** Only a collection of over 50,000 documents is searched approximately. */
+    private void callApproximateSearches() {
+        Random random = new Random(1);
+        Supplier<String> textGenerator =
+                () -> random.ints(8, 0, 3_000).mapToObj(word -> "w" + word).collect(Collectors.joining(" "));
+        callOperation("create_collection", "large", "{'partitions': 1}");
+        long commitTs = 0;
+        for (int start = 0; start < 52_000; start += 4_000) {
+            String upserts = IntStream.range(start, start + 4_000)
+                    .mapToObj(id -> "{'id': '%d', 'text': '%s'}".formatted(id, textGenerator.get()))
+                    .collect(Collectors.joining(","));
+            commitTs = callOperation("write", "large", "{'timeout_ms': 30000, 'upserts': [" + upserts + "]}")
+                    .get("commit_ts")
+                    .asLong();
+        }
+        String search = "{'query': '%s', 'mode': 'vector', 'limit': 1000, 'fields': [], 'timeout_ms': 30000, 'min_ts': "
+                + commitTs + "}";
+
+        assertThat(Stream.generate(textGenerator)
+                        .limit(5)
+                        .map(query -> callOperation("search", "large", search.formatted(query))))
+                .anyMatch(page ->
+                        page.has("omits_matches") && !page.get("next_cursor").isNull());
+        callOperation("drop_collection", "large", "");
     }
 
     private void callSearches(long commitTs) {

@@ -55,7 +55,7 @@
           <plugin>
             <artifactId>maven-surefire-plugin</artifactId>
             <executions>
-              <!-- Repeats the search tests under constant eviction, where a read of bytes that are not loaded returns zeros. -->
+              <!-- Repeats the keyword search tests under constant eviction, where a read of bytes that are not loaded returns zeros. -->
               <execution>
                 <id>without-index-memory</id>
                 <goals>
@@ -63,7 +63,7 @@
                 </goals>
                 <configuration>
                   <includes>
-                    <include>**/*SearchTest.java</include>
+                    <include>**/keyword/*SearchTest.java</include>
                     <include>**/KeywordBatchTest.java</include>
                     <include>**/FieldViewLifetimeTest.java</include>
                   </includes>

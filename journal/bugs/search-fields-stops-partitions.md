@@ -11,7 +11,7 @@ thread evicted it. 18 openings cached a view whose total length was too low, suc
 read as zeros. The view stayed for as long as searches used it. Stored data was not affected. I did not reproduce this on a running cluster.
 
 **Fix.** Deriving a view opens its own read, whoever asks for it. `loadRange` now checks for the read always, also in production
-and for a resident file. The build runs the search tests a second time with no index memory.
+and for a resident file. The build runs the keyword search tests a second time with no index memory.
 
 **Cost.** One thread-local lookup for each read in place; not measured.
 

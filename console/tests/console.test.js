@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, test } from "node:test";
-import { REBOUND_HOST, listHitIds, startFixture, submitSearch, waitForResults } from "./fixture.js";
+import { LAUNCHER, REBOUND_HOST, listHitIds, startFixture, submitSearch, waitForResults } from "./fixture.js";
 
 const MODES = ["keyword", "vector", "hybrid"];
 const fixture = await startFixture({ hasCredentials: false });
@@ -281,6 +282,103 @@ test("a 1 MiB document is laid out in bounded chunks", async (context) => {
   }
   assert.deepEqual((await hit.locator("dt").allTextContents()).sort(), Object.keys(attributes).sort());
   assert.equal(await attributeButton.count(), 0);
+});
+
+test("a reindex while the page is open", async (context) => {
+  await fixture.callApi("PUT", "/v1/collections/rebuilt", { text_fields: { subject: 1, notes: 1 } });
+  await fixture.writeDocuments("rebuilt", {
+    upserts: [
+      { id: "public", texts: { subject: "refund" } },
+      { id: "private", texts: { notes: "refund" } },
+    ],
+  });
+  const page = await openConsole(context, "unrelated", { a: "refund" });
+  await submitSearch(page, "rebuilt", "refund");
+  await page.getByLabel("notes ×1").uncheck();
+  await waitForResults(page);
+  execFileSync(LAUNCHER, ["reindex", "--url", fixture.url, "--collection=rebuilt", "--partitions=1"], {
+    stdio: "pipe",
+  });
+
+  await context.test("the slider starts at the reindex", async () => {
+    const { published_ts } = await fixture.callApi("GET", "/v1/collections/rebuilt");
+    await page.locator("#snapshot-slider").press("Home");
+    await waitForResults(page);
+    assert.doesNotMatch(await page.locator("#results").innerText(), /snapshot_expired/);
+    assert.match(await page.locator("#snapshot-detail").innerText(), new RegExp(`${published_ts}$`));
+  });
+
+  await context.test("an unchecked field stays so, also after a reload and another collection", async () => {
+    await page.locator("#snapshot-slider").press("End");
+    for (const changePage of [async () => {}, () => page.reload(), () => submitSearch(page, "unrelated", "refund")]) {
+      await changePage();
+      await submitSearch(page, "rebuilt", "refund");
+      assert.deepEqual(await listHitIds(page, "keyword"), ["public"]);
+      assert.equal(await page.getByLabel("notes ×1").isChecked(), false);
+    }
+  });
+});
+
+test("a copied id or attribute equals the stored one", async (context) => {
+  const page = await openConsole(context, "values", {});
+  const longValue = "x".repeat(400);
+  const attributes = `{"a": 20.0, "b": -0.0, "c": "a\\n\\n  b", "d": [1, 2], "e  f": "${longValue}"}`;
+  await fixture.writeDocuments(
+    "values",
+    `{"upserts": [{"id": "a  b", "text": "kettle", "attributes": ${attributes}}]}`,
+  );
+  await submitSearch(page, "values", "kettle");
+  const lane = page.locator("#keyword-lane");
+  await lane.locator("summary").click();
+  await lane.getByRole("button", { name: "Show more" }).click();
+  const copies = await lane.locator(".hit-id, dt, dd").evaluateAll((nodes) =>
+    nodes.map((node) => {
+      getSelection()?.selectAllChildren(node);
+      return `${getSelection()}`;
+    }),
+  );
+  assert.deepEqual(copies, ["a  b", "a", "20.0", "b", "-0.0", "c", "a\n\n  b", "d", "[1,2]", "e  f", longValue]);
+});
+
+test("a notice names a collection that did not exist at the fixed snapshot", async (context) => {
+  const page = await openConsole(context, "earlier", { a: "kettle" });
+  await submitSearch(page, "earlier", "kettle");
+  await page.locator("#snapshot-slider").press("Home");
+  await fixture.callApi("PUT", "/v1/collections/later");
+  await fixture.writeDocuments("later", { upserts: [{ id: "a", text: "kettle" }] });
+  await submitSearch(page, "later", "kettle");
+  assert.match(await page.locator("#hybrid-lane").innerText(), /did not exist at this snapshot/);
+});
+
+test("a snippet shows a match at the end of a long text", async (context) => {
+  const page = await openConsole(context, "last-word", { a: `${"WWWWWWWW MMMMMMMM ".repeat(30)}kettle` });
+  await submitSearch(page, "last-word", "kettle");
+  const snippet = await page.locator("#keyword-lane .snippet").boundingBox();
+  const mark = await page.locator("#keyword-lane mark").boundingBox();
+  assert.ok(snippet && mark && mark.y + mark.height <= snippet.y + snippet.height, JSON.stringify({ snippet, mark }));
+});
+
+test("a long field name wraps on a narrow page", async (context) => {
+  await fixture.callApi("PUT", "/v1/collections/long-field", { text_fields: { ["w".repeat(64)]: 1 } });
+  const page = await fixture.openPage(context);
+  await page.setViewportSize({ width: 360, height: 800 });
+  await page.goto(fixture.url);
+  await submitSearch(page, "long-field", "kettle");
+  assert.equal(await page.locator("#search-fields label").count(), 1);
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
+});
+
+test("the focus stays near a button that is removed or disabled", async (context) => {
+  const page = await openConsole(context, "focus", { a: `kettle ${"lid ".repeat(1500)}` });
+  await submitSearch(page, "focus", "kettle");
+  await page.locator("#keyword-lane summary").click();
+  await page.getByRole("button", { name: "Show more" }).press("Enter");
+  const textFocusCount = await page.locator(".document-text:focus-within").count();
+  await page.locator("#snapshot-slider").press("Home");
+  await waitForResults(page);
+  await page.getByRole("button", { name: "Go to latest" }).press("Enter");
+  await waitForResults(page);
+  assert.deepEqual([textFocusCount, await page.locator("#snapshot-slider:focus").count()], [1, 1]);
 });
 
 test("a page of another origin can neither write nor read", async (context) => {

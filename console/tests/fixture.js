@@ -14,7 +14,7 @@ import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
-const LAUNCHER = fileURLToPath(new URL("../../bin/tidemark", import.meta.url));
+export const LAUNCHER = fileURLToPath(new URL("../../bin/tidemark", import.meta.url));
 const TIMEOUT_MS = 180_000;
 
 /** Resolves to loopback in the browser, as an attacker's name does after DNS rebinding. */
@@ -132,7 +132,7 @@ export async function startFixture({ hasCredentials, extraOptions = [] }) {
     return page;
   }
 
-  return { url, nodes: descriptor.nodes, callApi, writeDocuments, openPage, runCredentials, stop };
+  return { url, directory, nodes: descriptor.nodes, callApi, writeDocuments, openPage, runCredentials, stop };
 }
 
 /** @param {import("playwright-core").Page} page */

@@ -1,8 +1,8 @@
 // The broker's HTTP API, and the API key of this tab.
 
 /**
- * @typedef {{name: string, created_ts: number, vector_dimensions?: number,
- *   text_fields?: Record<string, number>}} Collection
+ * @typedef {{name: string, created_ts: number, identity_ts: number, published_ts?: number,
+ *   vector_dimensions?: number, text_fields?: Record<string, number>}} Collection
  * @typedef {{rank: number, score: number}} LaneRank
  * @typedef {{field?: string, text: string, start: number, end: number,
  *   matches: {start: number, end: number}[]}} Highlight
@@ -26,6 +26,9 @@ const REQUEST_TIMEOUT_MS = 15_000;
 /** Dispatches `unauthorized` when the broker asks for a key, and `authorized` when it accepts the current one. */
 export const apiEvents = new EventTarget();
 
+/** Counts the changes and refusals of the key. No content is returned to a request of an earlier generation. */
+let keyGeneration = 0;
+
 export class ApiError extends Error {
   /**
    * @param {string} code
@@ -45,21 +48,33 @@ export function getApiKey() {
 
 /** @param {string} key empty to forget the key */
 export function setApiKey(key) {
+  keyGeneration++;
   sessionStorage.setItem(KEY_ITEM, key);
 }
 
 /**
- * Keeps the digits of a 64-bit integer, which a JavaScript number would round. An older browser marks it as rounded.
+ * Keeps each number in a hit's attributes as the API wrote it: a JavaScript number would round a 64-bit integer, and
+ * print 20.0 as an integer. An older browser marks a large integer as rounded.
  * @param {string} text
  */
 function parseJson(text) {
   const { rawJSON } = /** @type {{rawJSON?: (text: string) => unknown}} */ (JSON);
-  return JSON.parse(text, (_name, value, /** @type {{source: string} | undefined} */ context = undefined) => {
-    if (!Number.isInteger(value) || Number.isSafeInteger(value)) {
-      return value;
+  const content = JSON.parse(text);
+  if (content.hits) {
+    const { hits } = JSON.parse(
+      text,
+      (_name, value, /** @type {{source: string} | undefined} */ context = undefined) => {
+        if (typeof value === "number" && rawJSON && context) {
+          return rawJSON(context.source);
+        }
+        return Number.isInteger(value) && !Number.isSafeInteger(value) ? { rounded: value } : value;
+      },
+    );
+    for (const [index, hit] of content.hits.entries()) {
+      hit.attributes = hits[index].attributes;
     }
-    return rawJSON && context ? rawJSON(context.source) : { rounded: value };
-  });
+  }
+  return content;
 }
 
 /**
@@ -69,6 +84,7 @@ function parseJson(text) {
  */
 async function callBroker(path, body, signal) {
   const key = getApiKey();
+  const generation = keyGeneration;
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   let response, content;
   try {
@@ -83,8 +99,14 @@ async function callBroker(path, body, signal) {
   } catch {
     throw new ApiError("unreachable", "The broker does not respond.", true);
   }
-  if ((response.ok || response.status === 401) && key === getApiKey()) {
-    apiEvents.dispatchEvent(new Event(response.ok ? "authorized" : "unauthorized"));
+  if (response.ok) {
+    if (generation !== keyGeneration) {
+      throw new ApiError("unauthorized", "The API key was changed or refused during the request.", true);
+    }
+    apiEvents.dispatchEvent(new Event("authorized"));
+  } else if (response.status === 401 && key === getApiKey()) {
+    keyGeneration++;
+    apiEvents.dispatchEvent(new Event("unauthorized"));
   }
   if (!response.ok) {
     const { code = "unreachable", message = `HTTP ${response.status}`, retryable = true } = content.error ?? {};

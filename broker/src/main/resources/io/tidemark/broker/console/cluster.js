@@ -1,10 +1,10 @@
 // The cluster's summary, partition map and pins.
 
 /** @import { Partition, Pin, Status } from "./api.js" */
-import { ApiError, captureError, getStatus, listPins } from "./api.js";
+import { ApiError, captureError, getApiKey, getStatus, listPins } from "./api.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatCount, formatDuration, formatTime } from "./format.js";
-import { getLatestTs, selectSnapshot, updateTimeline } from "./timeline.js";
+import { clearTimeline, getLatestTs, selectSnapshot, updateTimeline } from "./timeline.js";
 
 const LAGGING_MS = 1000;
 /** Past this lag, a search gets `too_stale`. */
@@ -14,20 +14,38 @@ const MAX_DETAILED_PARTITION_COUNT = 24;
 const MAX_LISTED_NAME_COUNT = 8;
 const MAX_LISTED_PIN_COUNT = 8;
 
+/** Removes the status and the pins that an API key could see. */
+export function clearCluster() {
+  for (const id of ["summary", "problems", "partitions", "pins"]) {
+    getElement(`#${id}`, HTMLElement).replaceChildren();
+  }
+  clearTimeline();
+}
+
 /** @param {boolean} readsStatus false for a key that is known to be refused; returns its next value */
 export async function refreshCluster(readsStatus) {
+  const key = getApiKey();
   const timer = setTimeout(showNotice, STATUS_TIMEOUT_MS, "No status", "stale", "The broker has not responded yet.");
   const [status, pinOutcome] = await Promise.all([
     readsStatus ? captureError(getStatus()) : undefined,
     captureError(listPins()),
   ]);
   clearTimeout(timer);
+  if (key !== getApiKey()) {
+    return readsStatus;
+  }
+  const refusal = [status, pinOutcome].find(
+    (outcome) => outcome instanceof ApiError && outcome.code === "unauthorized",
+  );
+  if (refusal instanceof ApiError) {
+    showNotice("Key required", "", refusal.message);
+    return readsStatus;
+  }
   const pins = pinOutcome instanceof ApiError ? [] : pinOutcome.toSorted((a, b) => a.snapshot_ts - b.snapshot_ts);
   const isScoped = status === undefined || (status instanceof ApiError && status.code === "forbidden");
   const failure = isScoped ? pinOutcome : status;
   if (failure instanceof ApiError) {
-    const needsKey = failure.code === "unauthorized";
-    showNotice(needsKey ? "Key required" : "No status", needsKey ? "" : "stale", failure.message);
+    showNotice("No status", "stale", failure.message);
   } else if (status === undefined || status instanceof ApiError) {
     showNotice("Limited key", "", "The partition map needs a key that covers all collections.");
     updateTimeline({ horizonTs: undefined, pins });

@@ -30,7 +30,7 @@ export function createElement(tagName, className, ...children) {
 /**
  * Appends the first chunk, and a button that appends the next. Laying out all of a large value would block the tab.
  * @param {HTMLElement} parent
- * @param {() => {nodes: (Node | string)[], hasMore: boolean}} renderNextChunk
+ * @param {() => {nodes: HTMLElement[], hasMore: boolean}} renderNextChunk
  */
 export function appendChunks(parent, renderNextChunk) {
   const button = createElement("button", "more", "Show more");
@@ -38,6 +38,10 @@ export function appendChunks(parent, renderNextChunk) {
     const { nodes, hasMore } = renderNextChunk();
     button.before(...nodes);
     if (!hasMore) {
+      if (nodes[0] && document.activeElement === button) {
+        nodes[0].tabIndex = -1;
+        nodes[0].focus({ preventScroll: true });
+      }
       button.remove();
     }
   };

@@ -1,9 +1,9 @@
 // Starts the views, polls the cluster, and asks for an API key when the broker does.
 
 import { apiEvents, getApiKey, setApiKey } from "./api.js";
-import { refreshCluster } from "./cluster.js";
+import { clearCluster, refreshCluster } from "./cluster.js";
 import { getElement } from "./dom.js";
-import { resetSearch, retrySearch, startSearchForm } from "./search.js";
+import { clearSearch, resetSearch, retrySearch, startSearch, startSearchForm } from "./search.js";
 import { startTimeline } from "./timeline.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -25,6 +25,7 @@ function changeKey(key) {
   keyError.hidden = true;
   refusedKey = undefined;
   dialog.close();
+  clearCluster();
   void resetSearch();
   void refreshOnce();
 }
@@ -52,6 +53,8 @@ apiEvents.addEventListener("unauthorized", () => {
   keyError.textContent = "The broker does not know this key, or it was revoked.";
   keyError.hidden = !refusedKey;
   keyButton.hidden = false;
+  clearCluster();
+  clearSearch("Enter an API key.");
   dialog.showModal();
 });
 apiEvents.addEventListener("authorized", () => {
@@ -68,5 +71,5 @@ keyButton.hidden = !getApiKey();
 
 startTimeline();
 startSearchForm();
-void resetSearch();
+void startSearch();
 void pollCluster();

@@ -213,7 +213,8 @@ function renderAttribute([name, value]) {
 }
 
 /**
- * Each chunk after the first is a block, so that appending it does not lay out the earlier ones again.
+ * In a document's text, each chunk after the first is a block, so that appending it does not lay out the earlier ones
+ * again. In an attribute it is inline, because a block would add a line break to a copied value.
  * @param {HTMLElement} parent
  * @param {string} text
  * @param {number} firstChunkLength in code points

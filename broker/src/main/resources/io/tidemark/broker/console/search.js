@@ -6,6 +6,7 @@ import {
   ApiError,
   MAX_LISTED_COLLECTION_COUNT,
   captureError,
+  getApiKey,
   getCollection,
   listCollections,
   searchCollection,
@@ -19,7 +20,10 @@ const SEARCH_TIMEOUT_MS = 5000;
 /** The hits of the previous query stay for this long, so that typing does not flicker. */
 const OLD_RESULT_LIFETIME_MS = 500;
 const FORM_ITEM = "tidemark.form";
+const UNCHECKED_FIELDS_ITEM = "tidemark.uncheckedFields";
 const NO_COLLECTION_HINT = "There is no collection to search.";
+/** The inputs that name a collection or its contents. */
+const COLLECTION_INPUT_IDS = ["collection", "filter", "collapse", "vector"];
 const KEYWORD_OPTIONS = { "match-all": "All words", phrases: "Quoted phrases", prefix: "Prefix", typos: "Typos" };
 
 const form = getElement("#search-form", HTMLFormElement);
@@ -35,7 +39,6 @@ let typingTimer = 0;
 let needsRetry = false;
 
 export function startSearchForm() {
-  getElement("#import-command", HTMLElement).textContent = formatImportCommand();
   for (const [id, state] of JSON.parse(sessionStorage.getItem(FORM_ITEM) ?? "[]")) {
     Object.assign(getInput(id), state);
   }
@@ -61,9 +64,48 @@ export function startSearchForm() {
   collectionInput.addEventListener("blur", () => (collectionInput.value = getCollectionName()));
 }
 
-/** Discards what an earlier API key could see, and searches the first collection of the current one. */
-export async function resetSearch() {
+/**
+ * Removes what an API key could see from the page and the storage, and the inputs that can name it. Keeps the query.
+ * @param {string} hint
+ */
+export function clearSearch(hint) {
   searchController.abort();
+  clearTimeout(typingTimer);
+  needsRetry = false;
+  showCollections([]);
+  hideCollection();
+  collectionInput.placeholder = "";
+  COLLECTION_INPUT_IDS.forEach((id) => (getInput(id).value = ""));
+  sessionStorage.removeItem(FORM_ITEM);
+  sessionStorage.removeItem(UNCHECKED_FIELDS_ITEM);
+  showEverywhere(hint);
+  results.ariaBusy = "false";
+}
+
+/** Clears the search after a change of the key, and restores the user's choices for the collections that it lists. */
+export async function resetSearch() {
+  const key = getApiKey();
+  const name = getCollectionName();
+  collectionInput.value = name;
+  const values = COLLECTION_INPUT_IDS.map((id) => ({ id, value: getInput(id).value }));
+  const uncheckedFields = readUncheckedFields();
+  clearSearch("");
+  if (!key) {
+    form.reset();
+  }
+  results.ariaBusy = "true";
+  await captureError(refreshCollections());
+  if (key === getApiKey()) {
+    writeUncheckedFields(uncheckedFields.filter(({ collection }) => findCollection(collection)));
+    if (findCollection(name)) {
+      values.forEach(({ id, value }) => (getInput(id).value = value));
+    }
+    scheduleSearch(0);
+  }
+}
+
+/** Searches the collection of the restored form, or else the first one. */
+export async function startSearch() {
   showEverywhere("");
   const error = await captureError(refreshCollections());
   if (!error && collections.length < MAX_LISTED_COLLECTION_COUNT && !findCollection(getCollectionName())) {
@@ -82,7 +124,7 @@ export function retrySearch() {
 }
 
 function formatImportCommand() {
-  const credentials = location.protocol === "https:" ? " --ca-file ca.pem --api-key-file admin.key" : "";
+  const credentials = getApiKey() ? " --ca-file credentials/ca.pem --api-key-file credentials/admin.key" : "";
   return (
     `echo '{"id": "t-1", "text": "Refund for a late order"}' |\n` +
     `  bin/tidemark import --url '${location.origin}'${credentials} --collection tickets -`
@@ -94,14 +136,22 @@ function getCollectionName() {
 }
 
 async function refreshCollections() {
+  const key = getApiKey();
   const outcome = await captureError(listCollections());
-  collections = outcome instanceof ApiError ? [] : outcome;
-  getElement("#collection-names", HTMLDataListElement).replaceChildren(
-    ...collections.map(({ name }) => new Option(name)),
-  );
+  if (key === getApiKey()) {
+    showCollections(outcome instanceof ApiError ? [] : outcome);
+  }
   if (outcome instanceof ApiError) {
     throw outcome;
   }
+}
+
+/** @param {Collection[]} listedCollections */
+function showCollections(listedCollections) {
+  collections = listedCollections;
+  getElement("#collection-names", HTMLDataListElement).replaceChildren(
+    ...collections.map(({ name }) => new Option(name)),
+  );
 }
 
 /** @param {string} name */
@@ -164,12 +214,19 @@ async function runSearch(signal, outdatedModes) {
     return [];
   }
   getElement("#empty-cluster", HTMLElement).hidden = true;
-  updateTimeline({ createdTs: collection.created_ts, latestTs: collection.snapshot_ts });
+  const firstReadableTs = Math.max(collection.created_ts, collection.published_ts ?? 0);
+  updateTimeline({ createdTs: firstReadableTs, latestTs: collection.snapshot_ts });
+  const selectedTs = resolveSelectedTs();
   showTextFields(collection);
   getElement("#vector-row", HTMLElement).hidden = !collection.vector_dimensions;
   getInput("vector").placeholder = `A JSON array of ${collection.vector_dimensions} numbers`;
   const ignored = Object.entries(KEYWORD_OPTIONS).flatMap(([id, label]) => (getInput(id).checked ? [label] : []));
   getElement("#ignored-options", HTMLElement).textContent = ignored.length > 0 ? `Ignores: ${ignored.join(", ")}` : "";
+  if (selectedTs !== undefined && selectedTs < firstReadableTs) {
+    return selectedTs < collection.identity_ts
+      ? "This collection did not exist at this snapshot."
+      : "This collection was reindexed after this snapshot. Select a later one.";
+  }
   if (!getInput("query").value.trim() && !(collection.vector_dimensions && getInput("vector").value)) {
     return "Type a query.";
   }
@@ -178,7 +235,7 @@ async function runSearch(signal, outdatedModes) {
     return "Select a field to search.";
   }
 
-  let snapshotTs = resolveSelectedTs() ?? collection.snapshot_ts;
+  let snapshotTs = selectedTs ?? collection.snapshot_ts;
   /** @type {string[]} */
   const unknownFields = [];
   /** @type {Record<string, string>} */
@@ -229,22 +286,56 @@ async function describeCollection(name) {
   return outcome instanceof ApiError ? Promise.reject(outcome) : outcome;
 }
 
+/** @returns {{collection: string, field: string}[]} by name, so that they outlast a reindex or a replacement */
+function readUncheckedFields() {
+  return JSON.parse(sessionStorage.getItem(UNCHECKED_FIELDS_ITEM) ?? "[]");
+}
+
+/** @param {ReturnType<typeof readUncheckedFields>} entries */
+function writeUncheckedFields(entries) {
+  sessionStorage.setItem(UNCHECKED_FIELDS_ITEM, JSON.stringify(entries));
+}
+
 /**
- * Shows a checked box for each text field, unless it already shows those of this collection.
+ * @param {string} collection
+ * @param {string} field
+ */
+function createFieldCheckbox(collection, field) {
+  const listOtherEntries = () =>
+    readUncheckedFields().filter((entry) => entry.collection !== collection || entry.field !== field);
+  const checked = !readUncheckedFields().some((entry) => entry.collection === collection && entry.field === field);
+  const checkbox = Object.assign(createElement("input", ""), { type: "checkbox", value: field, checked });
+  checkbox.addEventListener("input", () =>
+    writeUncheckedFields([...listOtherEntries(), ...(checkbox.checked ? [] : [{ collection, field }])]),
+  );
+  return checkbox;
+}
+
+/**
+ * Shows a checkbox for each text field, unless it already shows those of this collection.
  * @param {Collection} collection
  */
-function showTextFields({ name, created_ts, text_fields }) {
-  const collectionKey = `${created_ts} ${name}`;
+function showTextFields({ name, text_fields }) {
+  const collectionKey = JSON.stringify([name, text_fields]);
   if (searchFields.dataset.collection !== collectionKey) {
     searchFields.dataset.collection = collectionKey;
     searchFields.hidden = !text_fields;
     searchFields.replaceChildren(
-      ...Object.entries(text_fields ?? {}).map(([field, weight]) => {
-        const checkbox = Object.assign(createElement("input", ""), { type: "checkbox", value: field, checked: true });
-        return createElement("label", "", checkbox, createElement("bdi", "", field), ` ×${weight}`);
-      }),
+      ...Object.entries(text_fields ?? {}).map(([field, weight]) =>
+        createElement("label", "", createFieldCheckbox(name, field), createElement("bdi", "", field), ` ×${weight}`),
+      ),
     );
   }
+}
+
+/** Removes the last collection's settings from the form and the timeline. */
+function hideCollection() {
+  delete searchFields.dataset.collection;
+  searchFields.hidden = true;
+  searchFields.replaceChildren();
+  getElement("#vector-row", HTMLElement).hidden = true;
+  getInput("vector").placeholder = "";
+  updateTimeline({ createdTs: undefined });
 }
 
 /** Returns undefined if every field is selected. */
@@ -323,8 +414,15 @@ function readJsonInput(id) {
 function showEverywhere(outcome) {
   MODES.forEach((mode) => showOutcome(mode, outcome));
   getElement("#empty-cluster", HTMLElement).hidden = outcome !== NO_COLLECTION_HINT;
-  if (outcome === NO_COLLECTION_HINT || (outcome instanceof ApiError && outcome.code === "collection_not_found")) {
-    updateTimeline({ createdTs: undefined });
+  const command = getElement("#import-command", HTMLElement);
+  // An assignment would drop the user's selection of the command at each retry.
+  if (command.textContent !== formatImportCommand()) {
+    command.textContent = formatImportCommand();
+  }
+  getElement("#credentials-notice", HTMLElement).hidden = !getApiKey();
+  const isInaccessible = outcome instanceof ApiError && ["collection_not_found", "forbidden"].includes(outcome.code);
+  if (outcome === NO_COLLECTION_HINT || isInaccessible) {
+    hideCollection();
   }
   showCorrections({});
   showUnknownFields([]);

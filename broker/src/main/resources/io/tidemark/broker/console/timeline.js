@@ -22,12 +22,15 @@ export const timelineEvents = new EventTarget();
 
 /**
  * `horizonTs` is undefined for a key that may not read the status, and `createdTs` while there is no collection.
+ * `createdTs` is the collection's first readable timestamp, which a reindex advances.
  * @type {{latestTs: number, horizonTs: number | undefined, resumedTs: number, createdTs: number | undefined,
  *   pins: Pin[]}}
  */
 const bounds = { latestTs: 0, horizonTs: undefined, resumedTs: 0, createdTs: undefined, pins: [] };
 /** @type {number | undefined} undefined for the latest snapshot */
 let selectedTs;
+/** Whether the slider set `selectedTs` after the last search, from bounds that may be out of date. */
+let isSelectionProvisional = false;
 /** @type {number | undefined} */
 let answeredTs;
 /** When `bounds.latestTs` was received. */
@@ -36,15 +39,31 @@ let observedMs = 0;
 let renderedStep = STEP_COUNT;
 
 export function startTimeline() {
-  slider.addEventListener("input", () => selectSnapshot(readSliderTs()));
+  slider.addEventListener("input", () => {
+    selectSnapshot(readSliderTs());
+    isSelectionProvisional = true;
+  });
   latestButton.addEventListener("click", () => selectSnapshot(undefined));
   // The results also age while no poll succeeds.
   setInterval(renderTimeline, RENDER_INTERVAL_MS);
 }
 
-/** Limits the selection, which may be extrapolated, to the newest timestamp that the broker has named. */
+/** Removes the selection and the bounds that an API key could see. */
+export function clearTimeline() {
+  selectedTs = undefined;
+  updateTimeline({ horizonTs: undefined, resumedTs: 0, createdTs: undefined, pins: [] });
+}
+
+/**
+ * Limits the selection, which may be extrapolated, to the newest timestamp that the broker has named, and a new
+ * position of the slider to the collection's first readable timestamp.
+ */
 export function resolveSelectedTs() {
   selectedTs &&= Math.min(selectedTs, Math.max(bounds.latestTs, ...bounds.pins.map((pin) => pin.snapshot_ts)));
+  if (isSelectionProvisional) {
+    isSelectionProvisional = false;
+    selectedTs &&= Math.max(selectedTs, bounds.createdTs ?? 0);
+  }
   return selectedTs;
 }
 
@@ -56,6 +75,7 @@ export function getLatestTs() {
 /** @param {number | undefined} timestamp */
 export function selectSnapshot(timestamp) {
   selectedTs = timestamp;
+  isSelectionProvisional = false;
   renderTimeline();
   timelineEvents.dispatchEvent(new Event("change"));
 }
@@ -126,6 +146,10 @@ function renderTimeline() {
   const getFraction = (/** @type {number} */ timestamp) =>
     Math.min(1, Math.max(0, (timestamp - oldestTs) / spanMicros));
   slider.disabled = bounds.createdTs === undefined || spanMicros <= 0;
+  if (shownTs === undefined && document.activeElement === latestButton) {
+    // A disabled button loses the focus to the page body.
+    (slider.disabled ? getElement("#query", HTMLElement) : slider).focus({ preventScroll: true });
+  }
   latestButton.disabled = shownTs === undefined;
   const age = shownTs === undefined ? "Latest" : `${formatDuration((latestTs - shownTs) / 1000)} ago`;
   getElement("#snapshot-age", HTMLElement).textContent = age;

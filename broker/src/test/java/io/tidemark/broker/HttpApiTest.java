@@ -230,6 +230,18 @@ class HttpApiTest extends BrokerFixture {
     }
 
     @Test
+    void exportsTheLagOfAnAddedPartition() {
+        controller.assignments = controller.assignments.stream()
+                .map(assignment ->
+                        assignment.toBuilder().addPartitions(PARTITION_COUNT).build())
+                .toList();
+
+        AWAIT.untilAsserted(() -> assertThat(
+                        sendRequest("GET", "/metrics", null).raw().body())
+                .contains("tidemark_partition_lag_seconds{lane=\"keyword\",partition=\"" + PARTITION_COUNT + "\"}"));
+    }
+
+    @Test
     void reportsStatusWhileALaneIsDown() {
         sendRequest("POST", "/v1/admin/indexing", "{\"paused\": true}").requireSuccess();
         vectorReaders.forEach(FakeReader::stopServer);

@@ -24,6 +24,7 @@ import io.tidemark.query.tree.QueryTree;
 import io.tidemark.security.NodeCredentials;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +39,11 @@ public final class BrokerMetrics implements AutoCloseable {
     private final Map<ErrorKey, Counter> errorCounters = new ConcurrentHashMap<>();
     private final StageMetrics stageMetrics = new StageMetrics(registry);
     private final ClusterMetrics clusterMetrics;
+    private final ReaderPool readers;
+    private final FreshnessProof freshness;
+
+    // Guarded by this.
+    private int lagGaugeCount;
 
     public BrokerMetrics(
             ControllerClient controller,
@@ -46,7 +52,8 @@ public final class BrokerMetrics implements AutoCloseable {
             AdmissionController admission,
             FreshnessProof freshness,
             @Nullable NodeCredentials credentials) {
-        ReaderPool readers = tree.getReaders();
+        readers = tree.getReaders();
+        this.freshness = freshness;
         FunctionCounter.builder("tidemark.merged.queries", tree, QueryTree::getMergedQueryCount)
                 .description("Lane queries that this broker merged for other brokers")
                 .register(registry);
@@ -96,13 +103,19 @@ public final class BrokerMetrics implements AutoCloseable {
                     .tag("lane", laneName)
                     .register(registry);
         }
-        for (PartitionReplicas replicas : readers.getAllReplicas()) {
+    }
+
+    /** {@code set-partitions} can add partitions at any time. */
+    private void registerLagGauges() {
+        List<PartitionReplicas> allReplicas = readers.getAllReplicas();
+        for (PartitionReplicas replicas : allReplicas.subList(lagGaugeCount, allReplicas.size())) {
             Gauge.builder("tidemark.partition.lag.seconds", () -> computeLagSeconds(replicas, freshness))
                     .description("The age of the best replica's newest snapshot; +Inf without a replica")
                     .tag("lane", PartitionReplicas.getLaneName(replicas.getLane()))
                     .tag("partition", Integer.toString(replicas.getPartition()))
                     .register(registry);
         }
+        lagGaugeCount = allReplicas.size();
     }
 
     static Duration[] listLatencyBuckets() {
@@ -142,6 +155,7 @@ public final class BrokerMetrics implements AutoCloseable {
 
     private synchronized byte[] scrapeMetrics() {
         clusterMetrics.refreshGauges();
+        registerLagGauges();
         return registry.scrape().getBytes(StandardCharsets.UTF_8);
     }
 

@@ -7,6 +7,9 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.ClusterHealth;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,6 +84,33 @@ class DevCommandTest {
         process.waitFor();
         checkRefusal(startCommand("cluster", "up"), "was created by `tidemark dev`");
         checkRefusal(startCommand("dev", "--set", "replica_count=2"), "replica_count is always 1");
+    }
+
+    @Test
+    void finishesItsRequestsAfterSigterm() throws Exception {
+        Process process = startCommand("dev");
+        URI url = waitForUrl(process);
+        try (JsonApi api = new JsonApi(url);
+                HttpClient http = HttpClient.newBuilder()
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .build()) {
+            api.sendRequest("PUT", PATH, Map.of());
+            long commitTs = writeDocument(api, "a").required("commit_ts").asLong();
+            String get =
+                    "{\"path\": \"" + PATH + "/get\"}\n{\"ids\": [\"a\"], \"timeout_ms\": 30000, \"min_ts\": %d}\n";
+            HttpRequest batch = HttpRequest.newBuilder(url.resolve("/v1/batch"))
+                    .POST(HttpRequest.BodyPublishers.ofString(
+                            get.formatted(commitTs) + get.formatted(commitTs + 3_000_000)))
+                    .build();
+            // The response starts once the first get is answered, while the second waits for its min_ts.
+            try (Stream<String> lines =
+                    http.send(batch, HttpResponse.BodyHandlers.ofLines()).body()) {
+                process.destroy();
+
+                assertThat(lines.toList()).contains("{\"index\":1,\"status\":200}");
+            }
+        }
+        process.waitFor();
     }
 
     @Test

@@ -76,7 +76,7 @@ public final class RunningNode {
         return start(context, sharesCores, false);
     }
 
-    /** For a node that no replica can stand in for: it neither warms up before it serves, nor drains before it exits. It starts on its own thread, and a failure stops the process. */
+    /** For a node that no replica can stand in for: it does not warm up before it serves, and only its broker drains before it exits. It starts on its own thread, and a failure stops the process. */
     public static CompletableFuture<RunningNode> startStandalone(NodeContext context) {
         CompletableFuture<RunningNode> node = new CompletableFuture<>();
         Thread.ofPlatform().name("node-start").start(() -> {
@@ -136,10 +136,10 @@ public final class RunningNode {
                         ? Broker.startWithoutWarmUp(context, controller, log)
                         : Broker.start(context, controller, log);
         if (broker != null) {
-            drainAtExit.accept(() -> {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 broker.drainClients();
                 broker.close();
-            });
+            }));
         }
         // Last, because only this role waits for the object store.
         if (roles.contains(Role.INDEXER)) {

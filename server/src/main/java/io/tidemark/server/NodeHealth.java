@@ -59,6 +59,12 @@ record NodeHealth(
         if (computeLagSeconds() > MAX_LAG_SECONDS) {
             problems.add("A partition is " + Math.round(computeLagSeconds()) + " s behind the log");
         }
+        boolean isNeededByWrites = report.getRaftMembersCount() > 0
+                || report.getProgressList().stream().anyMatch(progress -> progress.getPartitionsCount() > 0);
+        if (isNeededByWrites
+                && report.getDisksList().stream().anyMatch(disk -> disk.getIsLow() && !disk.getIsObjectStore())) {
+            problems.add("The data disk is below min_free_disk_mib");
+        }
         if (!isBrokerReady) {
             problems.add("The broker is not ready; /readyz on its API port has the cause");
         }

@@ -54,6 +54,19 @@ class NodeHealthTest {
         assertThat(listProblems(0)).isEmpty();
     }
 
+    @Test
+    void lowDataDiskMattersOnlyOnANodeThatWritesNeed() {
+        report.getNodeBuilder().setName("other");
+        report.addDisksBuilder().setIsLow(true);
+        assertThat(listProblems(0)).isEmpty();
+        report.addProgressBuilder().addPartitions(0).setAppliedTs(LATEST_TS);
+        assertThat(listProblems(0)).containsExactly("The data disk is below min_free_disk_mib");
+        report.clearProgress().addRaftMembersBuilder().setIsLive(true);
+        assertThat(listProblems(0)).containsExactly("The data disk is below min_free_disk_mib");
+        report.getDisksBuilder(0).setIsObjectStore(true);
+        assertThat(listProblems(0)).isEmpty();
+    }
+
     private List<String> listProblems(long cutAgeNanos) {
         return new NodeHealth(report.build(), ASSIGNMENTS, shards, LATEST_TS, cutAgeNanos, true).listProblems();
     }

@@ -12,6 +12,7 @@ import tools.jackson.databind.JsonNode;
 /** Tells whether a cluster has all its redundancy, so that any one node may be restarted. Thread-safe. */
 public final class ClusterHealth implements AutoCloseable {
     private static final Set<String> RAFT_ROLES = Set.of("controller", "log");
+    private static final Set<String> READER_ROLES = Set.of("keyword-reader", "vector-reader");
     private static final Set<String> CREDENTIAL_ERROR_CODES = Set.of("unauthorized", "forbidden");
 
     /** The cluster is healthy if {@code problems} is empty. */
@@ -56,7 +57,7 @@ public final class ClusterHealth implements AutoCloseable {
                 problems.add(name + " is not alive");
             } else if (node.required("loading_partition_count").intValue() > 0) {
                 problems.add(name + " is loading partitions");
-            } else if (hasLowRaftDisk(status, node)) {
+            } else if (hasLowDisk(status, node)) {
                 problems.add(name + " has a low disk");
             }
         }
@@ -83,13 +84,19 @@ public final class ClusterHealth implements AutoCloseable {
         return problems;
     }
 
-    /** Such a member does not count towards the majority that writes need. */
-    private static boolean hasLowRaftDisk(JsonNode status, JsonNode node) {
-        return node.required("roles").valueStream().map(JsonNode::stringValue).anyMatch(RAFT_ROLES::contains)
-                && status.required("disks")
-                        .valueStream()
-                        .anyMatch(disk -> disk.required("low").booleanValue()
-                                && disk.required("node").equals(node.required("name")));
+    /** Writes need a majority of each Raft group, and one reader of each partition and lane, with disk space. */
+    private static boolean hasLowDisk(JsonNode status, JsonNode node) {
+        return status.required("disks")
+                .valueStream()
+                .filter(disk -> disk.required("low").booleanValue()
+                        && disk.required("node").equals(node.required("name")))
+                .anyMatch(disk -> hasRole(node, RAFT_ROLES)
+                        || (hasRole(node, READER_ROLES)
+                                && disk.required("kind").stringValue().equals("data")));
+    }
+
+    private static boolean hasRole(JsonNode node, Set<String> roles) {
+        return node.required("roles").valueStream().map(JsonNode::stringValue).anyMatch(roles::contains);
     }
 
     @Override

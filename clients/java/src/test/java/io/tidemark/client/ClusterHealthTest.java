@@ -41,6 +41,13 @@ final class ClusterHealthTest {
     }
 
     @Test
+    void reportsTheLowDataDiskOfAReader() {
+        String status = HEALTHY_STATUS.replace("{\"node\": \"indexer\",", "{\"node\": \"reader\", \"kind\": \"%s\",");
+        assertThat(listProblems(status.formatted("data"))).containsExactly("reader has a low disk");
+        assertThat(listProblems(status.formatted("object_store"))).isEmpty();
+    }
+
+    @Test
     void reportsLowControllerMemory() {
         String status = "{\"controller_memory_low\": %b," + HEALTHY_STATUS.substring(1);
         assertThat(listProblems(status.formatted(true)))

@@ -1,5 +1,7 @@
 # With one member down, the restart of a second stopped all writes
 
+**Status: open.**
+
 **Found by** the independent testers (`n32_restart_beside_lost_member_stops_writes`, and N72). Two members ran on intact disks, and the restarted one waited for the third.
 
 **Cause.** An old disk looks like a current one, so a member needed every other member's bounds after each start.
@@ -12,20 +14,19 @@
 | The boot id, inode numbers or change times | A copy that is made during a run has the same boot id, and a restored image has the rest. |
 | The position that the running peer last saw | The member may have voted for the third and acknowledged its entries since. |
 | A promise to that peer to ignore a silent third member | Sound, but the group then stops if the third returns and the peer fails. |
-| **A record in shared memory, and a peer's token** | Chosen. |
+| A record in shared memory, and a peer's token | Built in `14937b4c`, broken by a tester, and removed. |
 
-**Fix.** A member records its term, its last acknowledged or committed entry and its membership version in `/dev/shm` before another node
-can learn of them. No copy of a disk includes that record, and a reboot deletes it. It counts only once the member has reached the bounds of its
-own recovery. The next run replaces the record, and has lost nothing if its disk is not below it. It refuses votes through the recorded term.
+**The attempt that failed.** A member recorded its term, its last acknowledged entry and its membership version in `/dev/shm` before another node could
+learn of them, on the assumption that no copy of a disk includes that record. Each peer kept a token for the address, and replaced it when a run
+elsewhere did not present it. A disk that reached the record, and one current token, made the proof. It passed this script, those of N55 and
+`replacement_stalls_after_restart`, and its author's tests with old, empty and moved disks.
 
-That leaves a member that ran on another machine in between. Each peer therefore keeps one token for the address in memory, and
-replaces it when a request does not present it. A run without a proof asks every peer, so it invalidates all tokens of the earlier machine. One
-current token completes the proof. The first requests now run concurrently, so that a silent peer does not delay it.
+Within 20 minutes, the independent tester of Raft lost acknowledged writes through it in two ways:
+[a superseded process](superseded-process-renews-restart-proof.md) and [a reverted machine](reverted-machine-proves-old-disk.md). Its author knew a third: a
+run elsewhere does not reach a peer that is excluded or lost. Each report has a patch for its own case. But all three come from one fact: the record and the disk
+are on the same machine, which can return to an earlier state as a whole, and the peer that replies was not party to the promises that are in doubt.
 
-**What remains.** After a reboot, in a new container, without `/dev/shm`, or if no peer has kept running, there is no proof and the member waits as before.
-A run on the other machine does not reach a peer that is excluded or lost. If that peer keeps running while it is cut off, and the member returns to the first
-machine, on its old disk and without a reboot, that peer's token is wrongly current.
+**Why the wait stays.** The member may have acknowledged an entry together with the silent member alone. Only those two know, and one of them cannot trust
+its own memory. The wait costs availability after two faults, and `exclude-member` ends it; the proof cost acknowledged writes.
 
-**Cost.** One page of shared memory for each replicated member until the next reboot, and one write to it for each append. Status requests carry a token.
-
-**Tests.** `RestartProofTest`, with old and empty disks and a member that ran elsewhere. The other tests of the module delete the record at each stop, so they still cover the wait.
+**Test.** `RestartBesideLostMemberTest` is expected to fail.

@@ -1,12 +1,12 @@
 # A restart during a replacement waited 10 s for a silent node
 
+**Status: open.**
+
 **Found by** the independent testers (`n55_restart_during_replacement_waits_for_silent_node`). Writes resumed 13 s after the start.
 
 **Cause.** The controller's member asked the lost node with a timeout of 5 s, and then the shards' members did.
 
-**Fix.** A member that [proves its disk to be current](n32-restart-beside-lost-member-stops-writes.md) does not ask it. I kept the timeout for a member without
-that proof, as after a reboot: the lost node may have the only other copy of an entry, and a shorter wait would give up on a slow one.
+**Tried.** A [proof that the disk is current](n32-restart-beside-lost-member-stops-writes.md) passed the script, lost writes in other cases, and was removed. A shorter timeout
+would give up on a slow node that has the only other copy of an entry. Sharing one failed request among a node's groups would halve the wait, and is untried.
 
-**Cost.** See there.
-
-**Test.** `RestartProofTest.memberRejoinsDuringTheReplacementOfASilentNode`.
+**Test.** `RestartBesideLostMemberTest` is expected to fail, for the cause that it shares with N32.

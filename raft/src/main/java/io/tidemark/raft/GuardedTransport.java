@@ -68,7 +68,6 @@ final class GuardedTransport implements RaftServerRpc {
     private final KnownMembership membership;
     private final RecoveryGuard guard;
     private final LogCompleteness completeness;
-    private final RestartProof restartProof;
     private final CheckedRunnable<IOException> candidacyCheck;
     private final Supplier<MemberStatus> ownStatus;
     private final CallStreams<RatisMessage, RatisMessage> appendStreams;
@@ -82,7 +81,6 @@ final class GuardedTransport implements RaftServerRpc {
             KnownMembership membership,
             RecoveryGuard guard,
             LogCompleteness completeness,
-            RestartProof restartProof,
             CheckedRunnable<IOException> candidacyCheck,
             Supplier<MemberStatus> ownStatus) {
         this.context = context;
@@ -90,7 +88,6 @@ final class GuardedTransport implements RaftServerRpc {
         this.membership = membership;
         this.guard = guard;
         this.completeness = completeness;
-        this.restartProof = restartProof;
         this.candidacyCheck = candidacyCheck;
         this.ownStatus = ownStatus;
         this.appendStreams = new CallStreams<>(RaftServiceGrpc.getStreamAppendsMethod(), context::getChannel);
@@ -202,8 +199,6 @@ final class GuardedTransport implements RaftServerRpc {
      */
     AppendOutcome appendEntries(AppendEntriesRequestProto request, Runnable livenessListener, Runnable progressListener)
             throws IOException {
-        // The commit counted this leader's own copy.
-        restartProof.recordEntry(request.getLeaderTerm(), request.getLeaderCommit());
         Duration timeout = request.getEntriesCount() == 0 ? CONTROL_TIMEOUT : DATA_TIMEOUT;
         String address = getRecipient(request.getServerRequest());
         RatisMessage reply = transferRequest(appendStreams, address, request, timeout, hasProgressed -> {

@@ -2,25 +2,17 @@ package io.tidemark.raft;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Sets;
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.ListenableFuture;
+import io.grpc.StatusRuntimeException;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMember;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.node.NodeContext;
 import io.tidemark.raft.proto.MemberStatus;
+import io.tidemark.raft.proto.MemberStatusRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Collects the statuses that open a member's {@link RecoveryGuard}. Afterwards it asks for the membership while the
- * member is not live, which is how a replaced member learns of its removal, and for the tokens of its {@link RestartProof}. It applies the operator's exclusion to a
+ * member is not live, which is how a replaced member learns of its removal. It applies the operator's exclusion to a
  * peer that does not reply, and ends the exclusion of one that does. Runs until it is interrupted.
  */
 final class PeerPoller implements Runnable {
@@ -44,7 +36,6 @@ final class PeerPoller implements Runnable {
     private final KnownMembership membership;
     private final RecoveryGuard guard;
     private final LogCompleteness completeness;
-    private final RestartProof restartProof;
     private final BooleanSupplier isLive;
     private final Supplier<MemberStatus> ownStatus;
     private final Set<String> excludedAddresses;
@@ -55,7 +46,6 @@ final class PeerPoller implements Runnable {
             KnownMembership membership,
             RecoveryGuard guard,
             LogCompleteness completeness,
-            RestartProof restartProof,
             BooleanSupplier isLive,
             Supplier<MemberStatus> ownStatus,
             Set<String> excludedAddresses) {
@@ -63,7 +53,6 @@ final class PeerPoller implements Runnable {
         this.membership = membership;
         this.guard = guard;
         this.completeness = completeness;
-        this.restartProof = restartProof;
         this.isLive = isLive;
         this.ownStatus = ownStatus;
         this.excludedAddresses = excludedAddresses;
@@ -92,28 +81,19 @@ final class PeerPoller implements Runnable {
         }
     }
 
-    private void pollPeersAgain(boolean shouldWarn) throws InterruptedException {
+    private void pollPeersAgain(boolean shouldWarn) {
         GroupMembership latest = membership.getLatest();
+        if (isLive.getAsBoolean()) {
+            listPeers(latest, Memberships.ELECTABLE).stream()
+                    .filter(excludedAddresses::contains)
+                    .forEach(address -> pollPeer(address, latest));
+            return;
+        }
         MemberStatus status;
         try {
             status = ownStatus.get();
         } catch (IllegalStateException _) {
             // Ratis has closed the log, so this member is about to be closed.
-            return;
-        }
-        if (guard.isRecovered(status)) {
-            restartProof.recordRecovery(status);
-        }
-        List<String> peers = listPeers(latest, Memberships.ELECTABLE);
-        restartProof.retainTokens(Set.copyOf(peers));
-        if (isLive.getAsBoolean()) {
-            for (String address : peers) {
-                if (excludedAddresses.contains(address)
-                        || guard.listSkippedMembers().contains(address)
-                        || restartProof.needsToken(address)) {
-                    pollPeer(address, latest);
-                }
-            }
             return;
         }
         String gap = completeness.findGap(status.getLastEntryTerm(), status.getLastEntryIndex());
@@ -125,7 +105,7 @@ final class PeerPoller implements Runnable {
                     gap);
         }
         Set<String> peersAhead = guard.listMembersAhead(status);
-        for (String address : Sets.union(peersAhead, Set.copyOf(peers))) {
+        for (String address : Sets.union(peersAhead, Set.copyOf(listPeers(latest, Memberships.ELECTABLE)))) {
             String failure = pollPeer(address, latest);
             if (failure != null && shouldWarn && peersAhead.contains(address)) {
                 LOG.warn(
@@ -145,51 +125,24 @@ final class PeerPoller implements Runnable {
         guard.expectMembers(listPeers(polled, Memberships.CURRENT));
         Set<String> lostPeers = Set.copyOf(listPeers(polled, Set.of(GroupMember.State.LOST)));
         Stopwatch sinceWarning = Stopwatch.createStarted();
-        // A silent peer must not delay the reply that completes the proof.
-        Map<String, ListenableFuture<MemberStatus>> calls = new HashMap<>();
         while (true) {
             boolean shouldWarn = sinceWarning.elapsed().compareTo(WARNING_INTERVAL) >= 0;
-            Set<String> addresses = Sets.difference(guard.listPendingMembers(), lostPeers);
-            calls.keySet().retainAll(addresses);
-            addresses.forEach(address -> calls.computeIfAbsent(address, _ -> sendRequest(address, polled, true)));
-            waitForCalls(calls.values());
-            boolean hasFailure = false;
-            for (String address : addresses) {
+            if (shouldWarn) {
+                sinceWarning.reset().start();
+            }
+            for (String address : Sets.difference(guard.listPendingMembers(), lostPeers)) {
                 if (membership.getLatest().getVersion() != polled.getVersion()) {
                     return false;
                 }
-                ListenableFuture<MemberStatus> call = Objects.requireNonNull(calls.get(address));
-                if (call.isDone()) {
-                    calls.remove(address);
-                    String failure = applyExclusion(address, recordReply(address, polled, call));
-                    hasFailure |= failure != null;
-                    if (failure != null
-                            && shouldWarn
-                            && guard.listPendingMembers().contains(address)) {
-                        LOG.warn(
-                                "{} cannot rejoin until {} {}. It needs that reply because {}",
-                                polled.getGroupName(),
-                                address,
-                                failure,
-                                restartProof.describeObstacle());
-                        sinceWarning.reset().start();
-                    }
+                String failure = pollPeer(address, polled);
+                if (failure != null && shouldWarn) {
+                    LOG.warn("{} cannot rejoin until {} {}", polled.getGroupName(), address, failure);
                 }
             }
             if (lostPeers.containsAll(guard.listPendingMembers())) {
-                return pollLostPeers(Sets.intersection(lostPeers, guard.listPendingMembers()), polled);
+                return pollLostPeers(lostPeers, polled);
             }
-            if (hasFailure) {
-                Thread.sleep(RECOVERY_INTERVAL);
-            }
-        }
-    }
-
-    private static void waitForCalls(Collection<ListenableFuture<MemberStatus>> calls) throws InterruptedException {
-        try {
-            Futures.successfulAsList(calls).get(RECOVERY_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (ExecutionException | TimeoutException _) {
-            // The caller examines each call.
+            Thread.sleep(RECOVERY_INTERVAL);
         }
     }
 
@@ -197,50 +150,36 @@ final class PeerPoller implements Runnable {
      * A leader may have counted a lost member's copies before it learned of that state. Such a member is asked last, so that
      * a failure is not due to this node's own network. Returns false if the membership changed first.
      */
-    private boolean pollLostPeers(Set<String> lostPeers, GroupMembership polled) throws InterruptedException {
+    private boolean pollLostPeers(Set<String> lostPeers, GroupMembership polled) {
         for (String address : lostPeers) {
-            if (recordReply(address, polled, sendRequest(address, polled, true)) != null) {
+            if (requestStatus(address, polled) != null) {
                 guard.excludeMember(address);
             }
         }
         return guard.listPendingMembers().isEmpty();
     }
 
-    private @Nullable String pollPeer(String address, GroupMembership polled) throws InterruptedException {
-        return applyExclusion(address, recordReply(address, polled, sendRequest(address, polled, false)));
-    }
-
-    /** Returns {@code failure}. */
-    private @Nullable String applyExclusion(String address, @Nullable String failure) {
+    /** Returns what the peer has yet to do, or null if its status was recorded or it has a newer membership. */
+    private @Nullable String pollPeer(String address, GroupMembership polled) {
+        String failure = requestStatus(address, polled);
         if (failure != null && excludedAddresses.contains(address)) {
             guard.excludeMember(address);
         }
         return failure;
     }
 
-    private ListenableFuture<MemberStatus> sendRequest(String address, GroupMembership polled, boolean isStarting) {
-        return RaftServiceGrpc.newFutureStub(context.getChannel(address))
-                .withDeadlineAfter(STATUS_TIMEOUT)
-                .getMemberStatus(restartProof
-                        .createRequest(address)
-                        .setGroupName(polled.getGroupName())
-                        .setMembership(polled)
-                        .setSenderAddress(context.getConfig().getAddress())
-                        .setIsStarting(isStarting)
-                        .build());
-    }
-
-    /** Blocks. Returns what the peer has yet to do, or null if its status was recorded or it has a newer membership. */
-    private @Nullable String recordReply(String address, GroupMembership polled, Future<MemberStatus> call)
-            throws InterruptedException {
+    private @Nullable String requestStatus(String address, GroupMembership polled) {
         MemberStatus status;
         try {
-            status = call.get();
-        } catch (ExecutionException exception) {
+            status = RaftServiceGrpc.newBlockingStub(context.getChannel(address))
+                    .withDeadlineAfter(STATUS_TIMEOUT)
+                    .getMemberStatus(MemberStatusRequest.newBuilder()
+                            .setGroupName(polled.getGroupName())
+                            .setMembership(polled)
+                            .build());
+        } catch (StatusRuntimeException exception) {
             guard.recordFailedRequest(address);
-            return "replies ("
-                    + Objects.requireNonNullElse(exception.getCause(), exception)
-                            .getMessage() + "). If that node is gone for good, run"
+            return "replies (" + exception.getMessage() + "). If that node is gone for good, run"
                     + " `tidemark exclude-member` and then `tidemark replace-member`";
         }
         if (status.getMembership().getVersion() > polled.getVersion()) {
@@ -257,10 +196,6 @@ final class PeerPoller implements Runnable {
                 address,
                 isLost ? status.toBuilder().setTerm(status.getLastEntryTerm()).build() : status);
         excludedAddresses.remove(address);
-        // A run elsewhere may not have reached a lost member.
-        if (!isLost && restartProof.recordToken(address, status.getToken(), polled)) {
-            guard.skipPendingMembers(restartProof.getPreviousTerm());
-        }
         return null;
     }
 

@@ -147,8 +147,7 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
                                 request.getGroupName(),
                                 membership,
                                 member -> CompletableFuture.completedFuture(
-                                        status.mergeFrom(member.handleStatusRequest(request))
-                                                .build())),
+                                        status.mergeFrom(member.getStatus()).build())),
                 observer);
     }
 

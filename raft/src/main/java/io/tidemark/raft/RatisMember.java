@@ -14,7 +14,6 @@ import io.tidemark.node.NodeContext;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.LockedDirectories;
 import io.tidemark.raft.proto.MemberStatus;
-import io.tidemark.raft.proto.MemberStatusRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -89,7 +88,6 @@ final class RatisMember implements AutoCloseable {
     private final Path directory;
     private final FullDiskRecovery diskRecovery;
     private final LogCompleteness completeness;
-    private final RestartProof restartProof;
     private final StorageSync storageSync;
     private final TermFile termFile;
     private final GuardedTransport transport;
@@ -130,17 +128,14 @@ final class RatisMember implements AutoCloseable {
         storageSync = new StorageSync(logDirectory);
         termFile = new TermFile(logDirectory);
         ConfigurationFile configurationFile = new ConfigurationFile(logDirectory);
-        restartProof = new RestartProof(context.getConfig().getAddress(), membership.getLatest());
-        termFile.setTermListener(restartProof::recordTerm);
         completeness = new LogCompleteness(directory, membership, delegate);
-        transport = new GuardedTransport(
-                context, membership, guard, completeness, restartProof, this::checkCandidacy, this::getStatus);
+        transport =
+                new GuardedTransport(context, membership, guard, completeness, this::checkCandidacy, this::getStatus);
         stateMachine = new StateMachineAdapter(
                 delegate,
                 storageSync,
                 configurationFile,
                 completeness,
-                restartProof,
                 failure -> {
                     if (isRunning) {
                         diskRecovery.handleFailure(failure);
@@ -196,7 +191,6 @@ final class RatisMember implements AutoCloseable {
             throw failure;
         }
         completeness.recordStart(getStatus());
-        restartProof.recordStart(getStatus());
         stateMachine.restoreLoadedState();
         applyBacklog = new ApplyBacklog(division);
         snapshotInstaller = new SnapshotInstaller(division, stateMachine, configurationFile);
@@ -211,14 +205,7 @@ final class RatisMember implements AutoCloseable {
                 .daemon()
                 .name(groupName + "-poller")
                 .start(new PeerPoller(
-                        context,
-                        membership,
-                        guard,
-                        completeness,
-                        restartProof,
-                        this::isLive,
-                        this::getStatus,
-                        excludedAddresses));
+                        context, membership, guard, completeness, this::isLive, this::getStatus, excludedAddresses));
     }
 
     /**
@@ -306,10 +293,9 @@ final class RatisMember implements AutoCloseable {
         }
     }
 
-    /** Returns true if this member lacks a reply or entries from {@code address}. */
+    /** Returns true if this member needs a reply or entries from {@code address}. */
     boolean isWaitingFor(String address) {
         return guard.listPendingMembers().contains(address)
-                || guard.listSkippedMembers().contains(address)
                 || guard.listMembersAhead(getStatus()).contains(address);
     }
 
@@ -374,14 +360,6 @@ final class RatisMember implements AutoCloseable {
                 .build();
     }
 
-    MemberStatus handleStatusRequest(MemberStatusRequest request) {
-        restartProof.recordMembership(membership.getLatest().getVersion());
-        MemberStatus status = getStatus();
-        return request.getSenderAddress().isEmpty()
-                ? status
-                : status.toBuilder().setToken(restartProof.issueToken(request)).build();
-    }
-
     RequestVoteReplyProto handleVote(RequestVoteRequestProto request) throws IOException {
         checkRecipient(request.getServerRequest());
         transport.checkElectable(request.getServerRequest());
@@ -406,14 +384,6 @@ final class RatisMember implements AutoCloseable {
             // Ratis acknowledges a retried entry as soon as it is in memory, even if its first fsync is still running.
             if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
                 throw new IllegalStateException("Entry " + reply.getMatchIndex() + " is not yet on disk");
-            }
-            if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
-                TermIndex matched = request.getEntriesCount() > 0
-                        ? TermIndex.valueOf(request.getEntriesList().getLast())
-                        : TermIndex.valueOf(
-                                request.getPreviousLog().getTerm(),
-                                request.getPreviousLog().getIndex());
-                restartProof.recordEntry(matched.getTerm(), matched.getIndex());
             }
             recordProgress(request, reply);
             return reply;

@@ -19,11 +19,9 @@ import org.apache.ratis.server.protocol.TermIndex;
  * still had that term, had voted in it, and held that entry.
  *
  * <p>During a replacement, the other members include both the new and the old one. A lost one is asked only once.
- * A member with a {@link RestartProof} has lost nothing, and waits for no further reply.
  */
 final class RecoveryGuard {
     private final Set<String> pendingMembers = new HashSet<>();
-    private final Set<String> skippedMembers = new HashSet<>();
     private final Set<String> failedMembers = new HashSet<>();
     private final Map<String, TermIndex> lastEntriesByMember = new HashMap<>();
     private boolean areMembersKnown;
@@ -42,24 +40,6 @@ final class RecoveryGuard {
         return Set.copyOf(pendingMembers);
     }
 
-    /** Opens the guard of a member that has proved its disk to be current, and may have voted through {@code term}. */
-    synchronized void skipPendingMembers(long term) {
-        refuseVotesThrough(term);
-        skippedMembers.addAll(pendingMembers);
-        pendingMembers.clear();
-    }
-
-    /** Returns the members that have not replied since the start, and that the guard does not wait for. */
-    synchronized Set<String> listSkippedMembers() {
-        return Set.copyOf(skippedMembers);
-    }
-
-    /** Returns true if {@code ownStatus} covers everything that this member may have lost. */
-    synchronized boolean isRecovered(MemberStatus ownStatus) {
-        return isLeaderAllowed(ownStatus.getTerm())
-                && listMembersAhead(ownStatus).isEmpty();
-    }
-
     /** Does not open the guard. The controller decides whether a leaving member is lost. */
     synchronized void recordFailedRequest(String member) {
         failedMembers.add(member);
@@ -70,7 +50,6 @@ final class RecoveryGuard {
     }
 
     synchronized void recordStatus(String member, MemberStatus status) {
-        skippedMembers.remove(member);
         if (pendingMembers.remove(member)) {
             termBound = Math.max(termBound, status.getTerm());
             lastEntriesByMember.merge(member, getLastEntry(status), Comparators::max);
@@ -94,7 +73,6 @@ final class RecoveryGuard {
     /** Goes on without the entries of a member that the operator has declared gone, whether or not it has replied. */
     synchronized void excludeMember(String member) {
         pendingMembers.remove(member);
-        skippedMembers.remove(member);
         lastEntriesByMember.remove(member);
     }
 

@@ -48,7 +48,6 @@ final class StateMachineAdapter extends BaseStateMachine {
     private final StorageSync storageSync;
     private final ConfigurationFile configurationFile;
     private final LogCompleteness completeness;
-    private final RestartProof restartProof;
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
     private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
@@ -62,7 +61,6 @@ final class StateMachineAdapter extends BaseStateMachine {
             StorageSync storageSync,
             ConfigurationFile configurationFile,
             LogCompleteness completeness,
-            RestartProof restartProof,
             Consumer<Throwable> failureHandler,
             Consumer<TermIndex> entryEvictor,
             Runnable stopListener,
@@ -72,7 +70,6 @@ final class StateMachineAdapter extends BaseStateMachine {
         this.storageSync = storageSync;
         this.configurationFile = configurationFile;
         this.completeness = completeness;
-        this.restartProof = restartProof;
         this.leadershipListener = leadershipListener;
         this.delegate = delegate;
         this.failureHandler = failureHandler;
@@ -197,7 +194,6 @@ final class StateMachineAdapter extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         ByteString result;
         try {
-            restartProof.recordEntry(entry.getTerm(), entry.getIndex());
             completeness.recordAppliedEntry(entry.getTerm(), entry.getIndex());
             result = delegate.applyEntry(entry.getTerm(), entry.getIndex(), getCommand(entry));
         } catch (IOException failure) {

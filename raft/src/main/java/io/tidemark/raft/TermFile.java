@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Properties;
-import java.util.function.LongConsumer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.server.storage.RaftStorageMetadataFile;
@@ -22,7 +21,6 @@ final class TermFile implements RaftStorageMetadataFile {
     private final Path path;
     private final Path temporaryPath;
     private volatile long storedTerm;
-    private volatile LongConsumer termListener = _ -> {};
 
     TermFile(Path logDirectory) {
         path = logDirectory.resolve("raft-meta");
@@ -45,13 +43,7 @@ final class TermFile implements RaftStorageMetadataFile {
                 path,
                 Files.writeString(
                         temporaryPath, "term=" + metadata.getTerm() + "\nvotedFor=" + metadata.getVotedFor() + "\n"));
-        termListener.accept(metadata.getTerm());
         storedTerm = metadata.getTerm();
-    }
-
-    /** {@code listener} receives each stored term before anything else can use it. */
-    void setTermListener(LongConsumer listener) {
-        termListener = listener;
     }
 
     synchronized void loadTerm() throws IOException {

@@ -167,13 +167,7 @@ final class RaftGroupFixture implements AutoCloseable {
         }
     }
 
-    /** As a reboot does, this also deletes the node's {@link RunRecordFile}. */
     void stopNode(int index) throws IOException {
-        stopProcess(index);
-        Files.deleteIfExists(RunRecordFile.getPath(addresses.get(index), "test"));
-    }
-
-    void stopProcess(int index) throws IOException {
         if (nodes[index] != null) {
             nodes[index].context().close();
             nodes[index].member().close();

@@ -91,8 +91,13 @@ final class MonitorServer {
             var _ = connections.removeFirst().close();
         }
         connections.add(channel);
-        Future<?> timeout =
-                channel.eventLoop().schedule(() -> channel.close(), CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        Future<?> timeout = channel.eventLoop()
+                .schedule(
+                        () -> {
+                            var _ = channel.close();
+                        },
+                        CONNECTION_TIMEOUT_SECONDS,
+                        TimeUnit.SECONDS);
         var _ = channel.closeFuture().addListener(_ -> {
             connections.remove(channel);
             timeout.cancel(false);

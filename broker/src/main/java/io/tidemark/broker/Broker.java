@@ -48,6 +48,7 @@ import io.tidemark.exchange.MergerRpcService;
 import io.tidemark.exchange.SystemScheduler;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
+import io.tidemark.platform.PeriodicTasks;
 import io.tidemark.query.route.ReaderPool;
 import io.tidemark.query.tree.QueryTree;
 import io.tidemark.security.NodeCredentials;
@@ -58,14 +59,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A running broker. Closing it leaves the node's context and clients open. */
 public final class Broker implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Broker.class);
     private static final long REFRESH_INTERVAL_MS = 200;
     private static final Duration DRAIN_DURATION = Duration.ofSeconds(2);
     private static final Duration MAX_READINESS_WAIT = Duration.ofSeconds(3);
@@ -80,8 +77,9 @@ public final class Broker implements AutoCloseable {
     private final BrokerMetrics metrics;
     private final Authenticator authenticator;
     private final HttpServer server;
-    private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("broker-refresh").daemon().factory());
+    /** A read of the key file can block, so each of the two tasks has a thread. */
+    private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
+            2, Thread.ofPlatform().name("broker-refresh-", 0).daemon().factory());
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task catches its failures, and close() ends it.
     private Broker(
@@ -168,7 +166,8 @@ public final class Broker implements AutoCloseable {
         routes.addAll(ConsoleRoutes.listRoutes());
         routes.add(metrics.createRoute());
         authenticator = new Authenticator(credentials == null ? null : credentials.getApiKeyPath());
-        scheduler.scheduleWithFixedDelay(this::refreshState, 0, REFRESH_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(scheduler, 0, REFRESH_INTERVAL_MS, authenticator::reloadKeys);
+        PeriodicTasks.scheduleTask(scheduler, 0, REFRESH_INTERVAL_MS, this::refreshState);
         RequestClassPreloader.exerciseCodecs();
         awaitReadiness(readiness);
         tree.setAcceptingBatches(true);
@@ -274,13 +273,8 @@ public final class Broker implements AutoCloseable {
     }
 
     private void refreshState() {
-        try {
-            authenticator.reloadKeys();
-            freshness.requestProof();
-            tree.refreshConnections(view.getAssignments());
-            readiness.startDueWarmUp();
-        } catch (RuntimeException e) {
-            LOGGER.warn("Cannot refresh the API keys, the freshness proof or the reader connections; retrying", e);
-        }
+        freshness.requestProof();
+        tree.refreshConnections(view.getAssignments());
+        readiness.startDueWarmUp();
     }
 }

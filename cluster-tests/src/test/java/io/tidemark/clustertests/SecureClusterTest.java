@@ -12,6 +12,7 @@ import io.tidemark.server.ExcludeMemberCommand;
 import io.tidemark.server.NodeCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.RandomAccessFile;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -21,6 +22,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -238,6 +240,26 @@ class SecureClusterTest {
             SECRETS.remove("temporary");
         }
         assertThat(runCredentials("list-keys")).contains("outsider").doesNotContain("temporary");
+    }
+
+    @Test
+    void aBlockedReadOfTheKeyFileRefusesNoSearch() throws Exception {
+        Path keyFile = new NodeCredentials(nodeDirectory).getApiKeyPath();
+        Path savedFile = Files.createLink(directory.resolve("saved-keys"), keyFile);
+        Path pipe = directory.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        Files.move(Files.createLink(directory.resolve("pipe-link"), pipe), keyFile, StandardCopyOption.ATOMIC_MOVE);
+        try {
+            // Longer than a proof of freshness lasts.
+            Thread.sleep(Duration.ofSeconds(3));
+            requireSuccess("read", "POST", "/v1/collections/acme-eu/search", """
+                    {"query": "refund", "timeout_ms": 10000}""");
+        } finally {
+            Files.move(savedFile, keyFile, StandardCopyOption.ATOMIC_MOVE);
+            // A writer that closes the pipe ends the blocked read.
+            new RandomAccessFile(pipe.toFile(), "rw").close();
+        }
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.tidemark.log.ShardRpcService.HostedShard;
 import io.tidemark.node.LogShardCapacity;
 import io.tidemark.node.NodeContext;
 import io.tidemark.platform.DiskLimits;
+import io.tidemark.platform.PeriodicTasks;
 import io.tidemark.raft.RaftHost;
 import java.io.IOException;
 import java.util.HashSet;
@@ -17,7 +18,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,8 +60,7 @@ public final class LogServer implements AutoCloseable {
         controller.addCutListener(
                 _ -> server.shards.values().forEach(shard -> shard.publisher().publishDuePages()));
         server.scheduleTask(server.maintainer, "start", START_INTERVAL_MS, server::reconcileMember);
-        var _ = server.reporter.scheduleWithFixedDelay(
-                server::reportPositions, 0, REPORT_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(server.reporter, 0, REPORT_INTERVAL_MS, server::reportPositions);
         server.scheduleTask(server.maintainer, "compact", COMPACTION_INTERVAL_MS, server::compactLog);
         server.scheduleTask(server.maintainer, "erase", ERASURE_INTERVAL_MS, server::eraseRecords);
         controller.addReportContributor(report -> server.shards.forEach(
@@ -77,8 +76,7 @@ public final class LogServer implements AutoCloseable {
     }
 
     private void scheduleTask(ScheduledExecutorService scheduler, String action, int intervalMs, ShardTask task) {
-        var _ = scheduler.scheduleWithFixedDelay(
-                () -> runForAllShards(action, task), 0, intervalMs, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(scheduler, 0, intervalMs, () -> runForAllShards(action, task));
     }
 
     private void runForAllShards(String action, ShardTask task) {

@@ -103,7 +103,7 @@ public final class NodeCommand implements Callable<Integer> {
         NodeCredentials credentials = credentialsOption.loadCredentials();
         // A refused start must not leave a data directory behind.
         InetAddress address = ListenAddress.resolveHost(host, credentials != null);
-        RunningNode.haltOnUncaughtExceptions();
+        ProcessExit.installHandlers();
         try (DataDirectory _ = DataDirectory.lockDirectory(config.dataDirectory())) {
             LOG.info(
                     "Starting {} with pid {}",

@@ -83,7 +83,7 @@ public final class RunningNode {
             try {
                 node.complete(start(context, true, true));
             } catch (Exception failure) {
-                haltProcess(failure);
+                ProcessExit.haltProcess(failure);
             }
         });
         return node;
@@ -94,7 +94,7 @@ public final class RunningNode {
         UnusedLogFiles.checkAbsent(context.getConfig().dataDirectory(), roles);
         ClusterHandshake handshake = ClusterHandshake.chooseCluster(context);
         DiskMonitor diskMonitor = new DiskMonitor(context.getConfig());
-        RatisHost raftHost = new RatisHost(context, RunningNode::haltProcess);
+        RatisHost raftHost = new RatisHost(context, ProcessExit::haltProcess);
         Consumer<Runnable> drainAtExit =
                 isStandalone ? _ -> {} : task -> Runtime.getRuntime().addShutdownHook(new Thread(task));
         drainAtExit.accept(raftHost::transferLeaderships);
@@ -123,7 +123,7 @@ public final class RunningNode {
         List<AutoCloseable> cacheWriters = new ArrayList<>();
         ObjectStore store = null;
         if (isReader(roles)) {
-            store = storeOwnership.openForReading(STORE_CHECK_TIMEOUT, RunningNode::haltProcess);
+            store = storeOwnership.openForReading(STORE_CHECK_TIMEOUT, ProcessExit::haltProcess);
             ReaderServer reader = isStandalone
                     ? ReaderServer.startWithoutWarmUp(context, controller, log, store)
                     : ReaderServer.start(context, controller, log, store);
@@ -192,10 +192,10 @@ public final class RunningNode {
                 new UnusedCaches(config.dataDirectory(), Set.of(), controller).deleteCaches(store);
                 confirmCacheDeletion();
             }
-            haltProcess(new IdentityException("--name " + config.name() + " belongs to the running node at "
+            ProcessExit.haltProcess(new IdentityException("--name " + config.name() + " belongs to the running node at "
                     + ownerAddress + "; give each node its own name"));
         } catch (Exception failure) {
-            haltProcess(failure);
+            ProcessExit.haltProcess(failure);
         }
     }
 
@@ -220,22 +220,5 @@ public final class RunningNode {
 
     static boolean isReader(Set<Role> roles) {
         return roles.contains(Role.KEYWORD_READER) || roles.contains(Role.VECTOR_READER);
-    }
-
-    public static void haltOnUncaughtExceptions() {
-        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
-    }
-
-    /** The other nodes tolerate a dead node better than one that has lost a thread. */
-    private static void haltProcess(Throwable failure) {
-        try {
-            if (failure instanceof IdentityException) {
-                LOG.error("Stopping: {}", failure.getMessage());
-            } else {
-                LOG.error("Stopping after an unrecoverable failure", failure);
-            }
-        } finally {
-            Runtime.getRuntime().halt(1);
-        }
     }
 }

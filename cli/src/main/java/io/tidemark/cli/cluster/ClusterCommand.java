@@ -64,6 +64,7 @@ public final class ClusterCommand {
         try (LocalCluster cluster = LocalCluster.start(options)) {
             System.out.println("Tidemark is serving at " + cluster.getBrokers() + "; node logs are in "
                     + dataDirectory.resolve(LocalCluster.LOG_DIRECTORY));
+            cluster.reportExits(System.err::println);
             Thread.currentThread().join();
         }
         return 0;

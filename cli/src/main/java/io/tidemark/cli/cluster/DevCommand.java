@@ -7,6 +7,7 @@ import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
 import io.tidemark.server.DataDirectory;
+import io.tidemark.server.ProcessExit;
 import io.tidemark.server.RunningNode;
 import java.io.IOException;
 import java.net.URI;
@@ -121,7 +122,7 @@ public final class DevCommand implements Callable<Integer> {
 
     /** The nodes start concurrently, because the broker waits for both readers. A failure stops the process. */
     private static List<RunningNode> startNodes(List<NodeConfig> configs) throws IOException {
-        RunningNode.haltOnUncaughtExceptions();
+        ProcessExit.installHandlers();
         List<CompletableFuture<RunningNode>> starts = new ArrayList<>();
         for (NodeConfig config : configs) {
             NodeContext context = new NodeContext(config);

@@ -18,7 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +84,7 @@ public final class LocalCluster implements AutoCloseable {
     private final List<NodePlan> plans = new ArrayList<>();
     private final List<Process> processes = new ArrayList<>();
     private final List<StartupLog> logs = new ArrayList<>();
-    private boolean isClosed;
+    private volatile boolean isClosed;
 
     private LocalCluster(Path dataDirectory) throws IOException {
         this.dataDirectory = dataDirectory;
@@ -190,14 +192,29 @@ public final class LocalCluster implements AutoCloseable {
             boolean isAlive = processes.get(index).isAlive();
             log.readNewLines();
             if (!isAlive) {
-                throw new IOException(name + " exited with status "
-                        + processes.get(index).exitValue() + "; see " + log.getPath() + log.formatLastLines());
+                throw new IOException(describeExit(index) + log.formatLastLines());
             }
             if (log.findFormatProblem() != null) {
                 throw new IOException(name + " cannot read the data in " + dataDirectory
                         + "; use the release that wrote it, and see CHANGELOG.md\n  " + log.findFormatProblem());
             }
         }
+    }
+
+    /** Passes one message to {@code listener} for each node that exits before the cluster stops. */
+    public void reportExits(Consumer<String> listener) {
+        IntStream.range(0, processes.size()).forEach(index -> {
+            var _ = processes.get(index).onExit().thenRun(() -> {
+                if (!isClosed) {
+                    listener.accept(describeExit(index));
+                }
+            });
+        });
+    }
+
+    private String describeExit(int index) {
+        return plans.get(index).name() + " exited with status "
+                + processes.get(index).exitValue() + "; see " + logs.get(index).getPath();
     }
 
     private void reportProblems() {

@@ -20,6 +20,7 @@ import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.platform.BackgroundBudget;
 import io.tidemark.platform.BackgroundThreads;
+import io.tidemark.platform.PeriodicTasks;
 import io.tidemark.platform.TaskActivity;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
@@ -220,8 +221,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         uploader.start();
         Scrubber scrubber = new Scrubber(replicas);
         long pauseMillis = Scrubber.PAUSE.toMillis();
-        var _ = scrubExecutor.scheduleWithFixedDelay(
-                () -> budget.runTask(scrubber), pauseMillis, pauseMillis, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(scrubExecutor, pauseMillis, pauseMillis, () -> budget.runTask(scrubber));
     }
 
     private void runLoop() {

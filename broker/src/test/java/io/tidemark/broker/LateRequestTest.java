@@ -100,6 +100,22 @@ class LateRequestTest extends BrokerFixture {
     }
 
     @Test
+    void aBatchWhoseClientHasOnlyEndedItsOutputCommitsItsWrite() throws IOException {
+        String body = "{\"path\": \"" + TICKETS + "/write\"}\n" + WRITE_BODY + "\n{\"path\": \"/unknown\"}\n{}\n";
+        CountDownLatch resumption = blockNetworkLoops();
+        try (Socket socket = sendRawRequest(formatRequest("POST", "/v1/batch", body))) {
+            socket.shutdownOutput();
+            resumption.countDown();
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 200 OK")
+                    .contains("{\"index\":0,\"status\":200}");
+        } finally {
+            resumption.countDown();
+        }
+    }
+
+    @Test
     @ExpectedFailure(bug = "n6_delayed_http_request_undoes_later_ones", message = "the held write")
     void aWriteThatTheNetworkHoldsDoesNotUndoALaterOne() throws IOException {
         String request = formatRequest("POST", TICKETS + "/write", WRITE_BODY);

@@ -47,6 +47,10 @@ final class BatchRunner {
     private record AdmittedRequest(
             int index, Item item, TimedRoute timedRoute, JsonRoute route, String collectionName, String shareName) {}
 
+    /** @param shares has the share of each item, or null if it was refused */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record StartedRequests(@Nullable BatchShare[] shares, boolean hasWrites) {}
+
     private record Outcome(int index, int status, JsonBody body, Reservation memory) {}
 
     private final RouteTable routes;
@@ -75,9 +79,14 @@ final class BatchRunner {
             throws IOException {
         bodyMemory.reserveBytes(ITEM_BYTES * items.size());
         BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>();
-        @Nullable BatchShare[] shares = startRequests(items, bodyMemory, key, arrivalNanos, delayGuard, outcomes);
+        StartedRequests started = startRequests(items, bodyMemory, key, arrivalNanos, delayGuard, outcomes);
+        @Nullable BatchShare[] shares = started.shares();
         int pendingCount = items.size();
         try {
+            if (started.hasWrites()) {
+                // The writes share this check's result, and it cannot probe the client once the response has begun.
+                var _ = delayGuard.isClientWaiting().getAsBoolean();
+            }
             output.setContentType("application/x-ndjson");
             while (pendingCount > 0) {
                 // Every request ends by its own deadline.
@@ -124,8 +133,7 @@ final class BatchRunner {
         }
     }
 
-    /** Returns the share of each item, or null if it was refused. */
-    private @Nullable BatchShare[] startRequests(
+    private StartedRequests startRequests(
             List<Item> items,
             Reservation bodyMemory,
             ApiKey key,
@@ -161,7 +169,11 @@ final class BatchRunner {
                 finishRequest(share);
             }
         });
-        return shares;
+        return new StartedRequests(
+                shares,
+                requestsByCollection.values().stream()
+                        .flatMap(List::stream)
+                        .anyMatch(request -> request.route().operation().equals("write")));
     }
 
     private void finishRequest(@Nullable BatchShare share) {

@@ -65,6 +65,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     // Confined to the event loop.
     private @Nullable HttpRequest unstartedHead;
     private @Nullable CompletableFuture<Boolean> probeResult;
+    private long startedRequestCount;
+    /** The {@link PauseDetector}'s baseline for the latest request. */
+    private long pauseBaselineNanos;
+    /** True while input may have waited behind an earlier request. It then keeps that request's baseline. */
+    private boolean hasBacklog;
+
     private boolean isLastRequest;
     private boolean isInputEnded;
 
@@ -139,26 +145,44 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             unstartedHead = null;
             long arrivalNanos = System.nanoTime();
             loop.addRequestCount(1);
-            DelayGuard guard = dispatcher.getPauses().createGuard(Suppliers.memoize(this::isClientWaiting)::get);
+            startedRequestCount++;
+            DelayGuard guard = createGuard();
             Thread.startVirtualThread(() -> runRequest(head, current, arrivalNanos, guard));
         }
         advanceRequest();
+    }
+
+    private DelayGuard createGuard() {
+        PauseDetector pauses = dispatcher.getPauses();
+        if (!hasBacklog) {
+            pauseBaselineNanos = pauses.getBaselineNanos();
+        }
+        long baselineNanos = pauseBaselineNanos;
+        return new DelayGuard(
+                () -> pauses.sumPausesSince(baselineNanos), Suppliers.memoize(this::isClientWaiting)::get);
     }
 
     /** Waits for one more poll of the socket, because the read that completes a request does not see an end of stream behind it. */
     private boolean isClientWaiting() {
         CompletableFuture<Void> nextPoll = new CompletableFuture<>();
         CompletableFuture<Boolean> result = nextPoll.thenCompose(_ -> probeClient());
+        runAfterNextPoll(() -> nextPoll.complete(null));
+        return result.join();
+    }
+
+    private void runAfterNextPoll(Runnable task) {
         loop.execute(() -> {
             channel.read();
-            var _ = loop.schedule(() -> nextPoll.complete(null), 0, TimeUnit.NANOSECONDS);
+            var _ = loop.schedule(task, 0, TimeUnit.NANOSECONDS);
         });
-        return result.join();
     }
 
     /** One probe serves all pipelined requests, because each response tests the connection again. */
     private CompletableFuture<Boolean> probeClient() {
-        if (!isInputEnded || !channel.isActive()) {
+        // The end of a stream is not visible behind pipelined requests.
+        boolean mayHaveClosed = isInputEnded
+                || (decoder.hasBufferedInput() && dispatcher.getPauses().sumPausesSince(pauseBaselineNanos) > 0);
+        if (!mayHaveClosed || !channel.isActive()) {
             return CompletableFuture.completedFuture(channel.isActive());
         }
         if (probeResult == null) {
@@ -210,11 +234,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 var _ = channel.close();
                 return;
             }
+            hasBacklog |= !channel.config().isAutoRead() || decoder.hasBufferedInput();
             channel.config().setAutoRead(true);
             if (answered.isComplete()) {
                 body = null;
                 isAnswered = false;
                 responseBytes.set(0);
+                if (hasBacklog) {
+                    endBacklogUnlessRequestFollows();
+                }
                 decoder.resumeDecoding(channel.pipeline().context(decoder));
             }
         }
@@ -228,6 +256,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    private void endBacklogUnlessRequestFollows() {
+        long answeredRequestCount = startedRequestCount;
+        runAfterNextPoll(() -> {
+            if (startedRequestCount == answeredRequestCount) {
+                hasBacklog = false;
+                probeResult = null;
+            }
+        });
+    }
+
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
@@ -237,7 +275,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        isInputEnded = true;
+        if (!isInputEnded) {
+            isInputEnded = true;
+            // An earlier probe says nothing about this end.
+            probeResult = null;
+        }
         channelReadComplete(context);
     }
 

@@ -53,7 +53,7 @@ final class DisconnectionProbe extends ChannelOutboundHandlerAdapter {
                 });
     }
 
-    /** The encoder's first buffer has the whole head of the response. That of a batch can end the probe early. */
+    /** The encoder's first buffer has the whole head of the response. */
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
         var _ = context.write(((ByteBuf) message).skipBytes(sentByteCount), promise);

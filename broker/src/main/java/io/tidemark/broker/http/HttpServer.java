@@ -1,5 +1,6 @@
 package io.tidemark.broker.http;
 
+import com.google.common.base.Ticker;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.grpc.netty.shaded.io.netty.bootstrap.ServerBootstrap;
 import io.grpc.netty.shaded.io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -30,6 +31,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -131,6 +133,7 @@ public final class HttpServer implements AutoCloseable {
                 memoryBudget,
                 new ShareNames(isExistingCollection),
                 maxConnectionCount,
+                new PauseDetector(Ticker.systemTicker(), InstantSource.system()),
                 metrics);
         return new HttpServer(
                 new InetSocketAddress(address, port),

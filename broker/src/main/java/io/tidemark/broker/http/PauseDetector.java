@@ -3,7 +3,6 @@ package io.tidemark.broker.http;
 import com.google.common.base.Ticker;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /**
  * Sums the time for which this process did not run. Requests wait in its sockets meanwhile, and nothing in them shows that.
@@ -44,11 +43,14 @@ final class PauseDetector {
                 remainingTickCount);
     }
 
-    /** Returns the guard of a request whose head has just been read. It also sees a pause that no tick has followed yet. */
-    DelayGuard createGuard(BooleanSupplier isClientWaiting) {
-        long earlierPausedNanos = state.drainedPausedNanos();
-        return new DelayGuard(
-                () -> sumPauses(state, ticker.read(), wallClock.millis()) - earlierPausedNanos, isClientWaiting);
+    /** Returns the sum of the pauses that preceded all unread input of a socket that is polled continuously. */
+    long getBaselineNanos() {
+        return state.drainedPausedNanos();
+    }
+
+    /** Returns the pauses after an earlier {@link #getBaselineNanos}, including one that no tick has followed yet. */
+    long sumPausesSince(long baselineNanos) {
+        return sumPauses(state, ticker.read(), wallClock.millis()) - baselineNanos;
     }
 
     private static long sumPauses(State last, long nowNanos, long nowWallMs) {

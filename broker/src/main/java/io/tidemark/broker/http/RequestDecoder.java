@@ -76,7 +76,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     /** Continues with the next request, which it may pass on before it returns. */
     void resumeDecoding(ChannelHandlerContext context) {
         isPaused = false;
-        if (actualReadableBytes() > 0) {
+        if (hasBufferedInput()) {
             try {
                 channelRead(context, Unpooled.EMPTY_BUFFER);
                 channelReadComplete(context);
@@ -84,6 +84,10 @@ final class RequestDecoder extends HttpRequestDecoder {
                 context.fireExceptionCaught(e);
             }
         }
+    }
+
+    boolean hasBufferedInput() {
+        return actualReadableBytes() > 0;
     }
 
     void discardInput() {

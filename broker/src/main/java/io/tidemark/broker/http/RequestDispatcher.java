@@ -1,6 +1,5 @@
 package io.tidemark.broker.http;
 
-import com.google.common.base.Ticker;
 import com.google.common.io.CountingOutputStream;
 import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpMethod;
 import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpRequest;
@@ -19,7 +18,6 @@ import io.tidemark.security.ApiKey;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -49,7 +47,7 @@ final class RequestDispatcher {
     private final SharedQuota requestPermits;
 
     private final BrokerMetrics metrics;
-    private final PauseDetector pauses = new PauseDetector(Ticker.systemTicker(), InstantSource.system());
+    private final PauseDetector pauses;
     private volatile boolean isDraining;
     private volatile boolean isRefusing;
 
@@ -60,7 +58,9 @@ final class RequestDispatcher {
             MemoryBudget memoryBudget,
             ShareNames shareNames,
             int maxConnectionCount,
+            PauseDetector pauses,
             BrokerMetrics metrics) {
+        this.pauses = pauses;
         this.requestPermits = new SharedQuota(maxConnectionCount);
         this.authenticator = authenticator;
         this.guard = guard;

@@ -59,7 +59,8 @@ class DelayGuardTest {
     }
 
     private DelayGuard readRequestHead() {
-        return pauses.createGuard(() -> true);
+        long baselineNanos = pauses.getBaselineNanos();
+        return new DelayGuard(() -> pauses.sumPausesSince(baselineNanos), () -> true);
     }
 
     private void runTicks(int tickCount) {

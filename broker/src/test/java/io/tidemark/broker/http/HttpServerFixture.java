@@ -20,8 +20,10 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import tools.jackson.core.JsonGenerator;
@@ -30,7 +32,11 @@ import tools.jackson.core.JsonGenerator;
 abstract class HttpServerFixture {
     static final int BODY_BYTES = 40 << 10;
 
+    final AtomicLong changeCount = new AtomicLong();
     final MemoryBudget budget = new MemoryBudget(8L * BodyReader.BODY_MEMORY_FACTOR * BODY_BYTES, Duration.ZERO);
+    /** The server takes an increase for a suspension of its machine. */
+    final AtomicLong suspendedMs = new AtomicLong();
+
     private final Closer closer = Closer.create();
     private HttpServer server;
 
@@ -58,13 +64,20 @@ abstract class HttpServerFixture {
                 null);
         closer.register(metrics::close);
         JsonRoute search = new JsonRoute(Method.POST, "/v1/collections/*/search", "search", _ -> this::writeResponse);
+        JsonRoute change = new JsonRoute(Method.POST, "/v1/admin/indexing", "set_indexing", exchange -> {
+            var _ = exchange.readBody();
+            var _ = exchange.createChangeDeadline();
+            changeCount.incrementAndGet();
+            return _ -> {};
+        });
         RequestDispatcher dispatcher = new RequestDispatcher(
-                List.of(search),
+                List.of(search, change),
                 new Authenticator((Path) null),
                 new BrowserGuard(true),
                 budget,
                 new ShareNames(Set.of("tickets", "manuals")::contains),
                 getMaxConnectionCount(),
+                new PauseDetector(Ticker.systemTicker(), () -> Instant.now().plusMillis(suspendedMs.get())),
                 metrics);
         server = new HttpServer(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

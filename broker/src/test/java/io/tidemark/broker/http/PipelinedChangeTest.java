@@ -1,0 +1,85 @@
+package io.tidemark.broker.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.core.JsonGenerator;
+
+/** Changes that wait behind a search on their connection while the broker is suspended. */
+class PipelinedChangeTest extends HttpServerFixture {
+    private static final String SEARCH = "POST /v1/collections/a/search HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    private static final String CHANGE = "POST /v1/admin/indexing HTTP/1.1\r\nHost: localhost\r\n\r\n";
+
+    /** Longer than the ticks after a pause, in which every new request is charged that pause. */
+    private static final Duration DRAIN_DURATION = Duration.ofSeconds(1);
+
+    private final CountDownLatch searchStart = new CountDownLatch(1);
+    private final CountDownLatch searchEnd = new CountDownLatch(1);
+
+    @Override
+    void writeResponse(JsonGenerator json) {
+        searchStart.countDown();
+        Uninterruptibles.awaitUninterruptibly(searchEnd);
+    }
+
+    @AfterEach
+    void endSearch() {
+        searchEnd.countDown();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPauseCountsUntilTheConnectionHasNoWaitingRequest(boolean isSentWithSearch) throws Exception {
+        Socket socket = sendText(isSentWithSearch ? SEARCH + CHANGE : SEARCH);
+        searchStart.await();
+        suspendedMs.addAndGet(15_000);
+        int waitingCount = isSentWithSearch ? 3 : 2;
+        for (int count = 0; count < 2; count++) {
+            socket.getOutputStream().write(CHANGE.getBytes(UTF_8));
+            Thread.sleep(DRAIN_DURATION.dividedBy(2));
+        }
+        endSearch();
+
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+        for (int count = 0; count < waitingCount; count++) {
+            assertThat(readResponse(socket)).startsWith("HTTP/1.1 503").contains("was paused for");
+        }
+        Thread.sleep(DRAIN_DURATION);
+        socket.getOutputStream().write(CHANGE.getBytes(UTF_8));
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+        assertThat(changeCount).hasValue(1);
+    }
+
+    @Test
+    void aCloseBehindLaterRequestsIsDetectedAfterAShortPause() throws Exception {
+        suspendedMs.addAndGet(1_000);
+        sendText(CHANGE + SEARCH.repeat(1_500)).close();
+
+        Thread.sleep(DRAIN_DURATION);
+        assertThat(changeCount).hasValue(0);
+    }
+
+    /** Reads through the brace that ends the body. */
+    private static String readResponse(Socket socket) throws IOException {
+        StringBuilder response = new StringBuilder();
+        for (int depth = 0; ; ) {
+            int value = socket.getInputStream().read();
+            assertThat(value).as("the byte after '%s'", response).isNotNegative();
+            response.append((char) value);
+            if (value == '{') {
+                depth++;
+            } else if (value == '}' && --depth == 0) {
+                return response.toString().strip();
+            }
+        }
+    }
+}

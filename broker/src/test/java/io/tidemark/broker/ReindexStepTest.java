@@ -15,6 +15,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The catch-up of a reindex, when the log refuses or delays the records of the copy. */
@@ -75,6 +77,28 @@ class ReindexStepTest extends BrokerFixture {
 
         assertThat(sendRequest("GET", path, null).requireSuccess().findValuesAsString("status"))
                 .containsExactly("open");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unconfirmedPublicationIsNotRefused(boolean isControllerLost) {
+        controller.commandAction = () -> {
+            if (controller.commands.getLast().hasPublishCollection()) {
+                if (isControllerLost) {
+                    controller.freshCutAction = () -> {
+                        throw new TidemarkException(ErrorCode.UNAVAILABLE, "No leader");
+                    };
+                }
+                throw new TidemarkException(ErrorCode.COMMIT_UNKNOWN, "No reply");
+            }
+        };
+
+        Response response = sendStep(Map.of("copy", COPY_NAME, "after_ts", copy.getCreatedTs()));
+
+        response.requireError(504, "commit_unknown");
+        assertThat(response.raw().body())
+                .contains("\"commit_deadline_ts\":"
+                        + controller.commands.getLast().getCommitDeadlineTs());
     }
 
     @Test

@@ -26,6 +26,12 @@ public final class Commands {
         return submitCommand(controller, command, commitDeadlineTs, clientDeadlineTs, deadline);
     }
 
+    /** For a later command of a request that has no {@code commit_deadline_ts}, and whose view is recent. */
+    public static CommandResult commitNextCommand(ControllerClient controller, Command command, Deadline deadline) {
+        long commitDeadlineTs = computeCommitDeadline(controller.getView(), Long.MAX_VALUE, deadline);
+        return submitCommand(controller, command, commitDeadlineTs, Long.MAX_VALUE, deadline);
+    }
+
     /** @param commitDeadlineTs from {@link #computeCommitDeadline} */
     static CommandResult submitCommand(
             ControllerClient controller,

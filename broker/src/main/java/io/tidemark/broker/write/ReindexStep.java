@@ -17,6 +17,7 @@ import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.PublishCollection;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.catalog.CollectionService;
+import io.tidemark.broker.catalog.Commands;
 import io.tidemark.broker.catalog.Futures;
 import io.tidemark.broker.search.DocumentService;
 import io.tidemark.broker.search.ReadOpener;
@@ -95,8 +96,12 @@ public final class ReindexStep {
     public Result runStep() {
         long publishedTs;
         try {
-            Collection copy =
-                    submitCommand(Command.newBuilder().setFenceCopy(copyName)).getCollection();
+            Collection copy = Commands.commitCommand(
+                            services.controller(),
+                            Command.newBuilder().setFenceCopy(copyName).build(),
+                            Long.MAX_VALUE,
+                            deadline)
+                    .getCollection();
             publishedTs = catchUp(copy) ? switchCollections(copy) : 0;
         } catch (TidemarkException failure) {
             publishedTs = findEarlierPublication(failure);
@@ -106,15 +111,16 @@ public final class ReindexStep {
 
     /** A command or a step whose response was lost may have published the copy. Otherwise this throws. */
     private long findEarlierPublication(TidemarkException failure) {
-        Futures.awaitController(services.controller().requestFreshCut(), deadline);
+        try {
+            Futures.awaitController(services.controller().requestFreshCut(), deadline);
+        } catch (TidemarkException refusal) {
+            throw failure.getCode() == ErrorCode.COMMIT_UNKNOWN ? failure : refusal;
+        }
         Collection published = services.collections().findPublished(name, copyName);
         if (published != null) {
             return published.getPublishedTs();
         }
-        throw failure.getCode() == ErrorCode.COMMIT_UNKNOWN
-                ? new TidemarkException(
-                        ErrorCode.UNAVAILABLE, "The controller did not confirm a command for '" + copyName + "'; retry")
-                : failure;
+        throw failure;
     }
 
     /** Returns true once the rounds reach the end of the feed, are short, and have stopped getting much shorter. */
@@ -162,7 +168,7 @@ public final class ReindexStep {
         return 0;
     }
 
-    /** The command needs no deadline, because its condition makes it right at any time. */
+    /** The publication needs no deadline besides that of its command, because its condition makes it right at any time. */
     private long publishCopy(Collection copy) {
         return submitCommand(Command.newBuilder()
                         .setPublishCollection(PublishCollection.newBuilder()
@@ -245,7 +251,7 @@ public final class ReindexStep {
     }
 
     private CommandResult submitCommand(Command.Builder command) {
-        return Futures.awaitController(services.controller().submitCommand(command.build()), deadline);
+        return Commands.commitNextCommand(services.controller(), command.build(), deadline);
     }
 
     private long getLatestTs() {

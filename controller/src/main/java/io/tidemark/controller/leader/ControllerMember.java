@@ -432,13 +432,24 @@ public final class ControllerMember {
         }
     }
 
+    /** A refusal is proposed too, because another transmission of the command may have committed, or may follow. */
+    private Request prepareCommand(ControllerState committed, Request request) {
+        try {
+            return groups.prepareCommand(committed, request);
+        } catch (TidemarkException e) {
+            Request.Builder refused = request.toBuilder();
+            refused.getCommandBuilder().setRefusal(e.toFailure());
+            return refused.build();
+        }
+    }
+
     private void handleRequest(Leadership current, ControllerState committed, Session session, Request request) {
         PendingWork pending = current.pending;
         Reply.Builder reply = Reply.newBuilder().setRequestId(request.getId());
         try {
             switch (request.getKindCase()) {
                 case FRESH_CUT -> pending.addFreshCutRequest(session, request);
-                case COMMAND -> pending.addCommand(session, groups.prepareCommand(committed, request));
+                case COMMAND -> pending.addCommand(session, prepareCommand(committed, request));
                 case READ_CUTS ->
                     reply.setCuts(committed.readCuts(request.getReadCuts().getAfterTs()));
                 case FIND_IDLE_THROUGH_TS ->

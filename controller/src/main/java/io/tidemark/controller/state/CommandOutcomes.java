@@ -34,6 +34,9 @@ final class CommandOutcomes {
         Reply.Builder reply = Reply.newBuilder().setRequestId(command.getId().getRequestId());
         try {
             checkTimeliness(command, ts, expiredTs);
+            if (command.hasRefusal()) {
+                throw TidemarkException.fromFailure(command.getRefusal());
+            }
             reply.setCommandResult(executor.apply(command.getCommand()));
         } catch (TidemarkException e) {
             reply.setFailure(e.toFailure());

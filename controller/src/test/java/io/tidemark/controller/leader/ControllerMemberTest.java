@@ -3,15 +3,21 @@ package io.tidemark.controller.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.ChangeTopology;
+import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.controller.ControllerFixtures;
 import io.tidemark.controller.proto.ClientMessage;
+import io.tidemark.controller.proto.CommandId;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.Heartbeat;
+import io.tidemark.controller.proto.IdentifiedCommand;
 import io.tidemark.controller.proto.KnownNode;
+import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.proto.ServerMessage;
 import io.tidemark.controller.proto.StateSnapshot;
@@ -61,6 +67,43 @@ class ControllerMemberTest implements MemberEnvironment {
 
         runFor(10_000, () -> requestFreshCut(true));
         assertThat(log.size() - idleCount).as("cuts in 10 s of demand").isBetween(250, 250 + CutPacer.BURST_CUT_COUNT);
+    }
+
+    @Test
+    void everyTransmissionOfATopologyChangeGetsItsFirstOutcome() {
+        sendHeartbeat(0);
+        runFor(1_000, () -> {});
+        assertThat(requestShardCount(1, 2).getFailure().getMessage()).contains("but 0 are alive");
+
+        for (String name : List.of("a", "b", "c")) {
+            NodeInfo.Builder node = NodeInfo.newBuilder()
+                    .setName(name)
+                    .setAddress(name)
+                    .addRoles("log")
+                    .setMaxLogShardCount(4);
+            member.handleMessage(
+                    new ArrayList<ServerMessage>()::add,
+                    ClientMessage.newBuilder()
+                            .setHeartbeat(Heartbeat.newBuilder()
+                                    .setReport(NodeReport.newBuilder().setNode(node)))
+                            .build());
+        }
+        assertThat(requestShardCount(1, 2).getFailure().getMessage()).contains("but 0 are alive");
+        Reply committed = requestShardCount(2, 2);
+        assertThat(committed.hasCommandResult()).as("%s", committed).isTrue();
+    }
+
+    @Test
+    void aLeaderWithoutLogNodesDoesNotRefuseACommittedShardCount() {
+        sendHeartbeat(0);
+        runFor(1_000, () -> {});
+        log.add(Entry.newBuilder().addCommands(createShardCountCommand(1, 2)).build());
+        applyLog();
+        runFor(1_000, () -> {});
+
+        Reply reply = requestShardCount(1, 2);
+
+        assertThat(reply.hasCommandResult()).as("%s", reply).isTrue();
     }
 
     @Test
@@ -185,6 +228,31 @@ class ControllerMemberTest implements MemberEnvironment {
                 ClientMessage.newBuilder()
                         .setHeartbeat(Heartbeat.newBuilder().setKnownTs(knownTs))
                         .build());
+    }
+
+    private IdentifiedCommand createShardCountCommand(long requestId, int shardCount) {
+        return IdentifiedCommand.newBuilder()
+                .setId(CommandId.newBuilder().setRequestId(requestId))
+                .setIssuedTs(START_TS)
+                .setCommand(Command.newBuilder()
+                        .setChangeTopology(ChangeTopology.newBuilder().setLogShardCount(shardCount)))
+                .build();
+    }
+
+    private Reply requestShardCount(long requestId, int shardCount) {
+        messages.clear();
+        member.handleMessage(
+                session,
+                ClientMessage.newBuilder()
+                        .setRequest(Request.newBuilder()
+                                .setId(requestId)
+                                .setCommand(createShardCountCommand(requestId, shardCount)))
+                        .build());
+        runFor(100, () -> {});
+        return messages.stream()
+                .flatMap(message -> message.getRepliesList().stream())
+                .findFirst()
+                .orElseThrow();
     }
 
     private void requestFreshCut(boolean isUrgent) {

@@ -5,8 +5,10 @@ import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.PartitionManifest;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class LastCopies {
     private static final Logger LOG = LoggerFactory.getLogger(LastCopies.class);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     private LastCopies() {}
 
@@ -42,7 +45,9 @@ public final class LastCopies {
                 for (SegmentObject object : SegmentObject.listObjects(manifest)) {
                     Path file = directory.resolve(object.getKey());
                     if (Files.exists(file)
-                            && (store == null || !tryEnsureStored(store, manifest, object, directory, readsObjects))) {
+                            && (store == null
+                                    || !tryEnsureStored(
+                                            controller, store, manifest, object, directory, readsObjects))) {
                         requiredFiles.add(file);
                     }
                 }
@@ -52,6 +57,7 @@ public final class LastCopies {
     }
 
     private static boolean tryEnsureStored(
+            ControllerClient controller,
             VerifiedStore store,
             PartitionManifest manifest,
             SegmentObject object,
@@ -63,12 +69,61 @@ public final class LastCopies {
                     || store.getObjectStore().listObjectSizes(key).getOrDefault(key, -1L)
                             != object.file().getSizeBytes()
                     || (readsObjects && !store.isObjectValid(object))) {
-                store.uploadCopy(object, directory);
+                uploadIfCurrent(controller, store, manifest, object, directory);
             }
             return true;
         } catch (IOException e) {
             LOG.warn("Keeping the cached copy of object {}, which the store may lack: {}", key, e.toString());
             return false;
         }
+    }
+
+    /** Garbage collection deletes the objects of a segment that has left {@code manifest}, and an erasure relies on that. */
+    private static void uploadIfCurrent(
+            ControllerClient controller,
+            VerifiedStore store,
+            PartitionManifest manifest,
+            SegmentObject object,
+            Path directory)
+            throws IOException {
+        if (isReplaced(controller, manifest, object)) {
+            return;
+        }
+        try {
+            store.uploadCopy(object, directory);
+        } finally {
+            deleteIfReplaced(controller, store, manifest, object);
+        }
+    }
+
+    /** Retries until it succeeds, because no later pass would look at the object. The copy holds back erasures meanwhile. */
+    private static void deleteIfReplaced(
+            ControllerClient controller, VerifiedStore store, PartitionManifest manifest, SegmentObject object)
+            throws InterruptedIOException {
+        while (true) {
+            try {
+                if (isReplaced(controller, manifest, object)) {
+                    store.getObjectStore().deleteObjects(List.of(object.getKey()));
+                }
+                return;
+            } catch (IOException e) {
+                LOG.warn("Cannot complete the upload of object {}; retrying: {}", object.getKey(), e.toString());
+            }
+            try {
+                Thread.sleep(RETRY_DELAY);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("Interrupted after the upload of object " + object.getKey());
+            }
+        }
+    }
+
+    /** Only a later version counts, because a deposed leader can return one from before the object's segment. */
+    private static boolean isReplaced(ControllerClient controller, PartitionManifest manifest, SegmentObject object)
+            throws IOException {
+        return ControllerCalls.awaitResult(controller.fetchManifests()).stream()
+                .anyMatch(current -> current.getPartition() == manifest.getPartition()
+                        && current.getVersion() > manifest.getVersion()
+                        && !SegmentObject.listObjects(current).contains(object));
     }
 }

@@ -250,7 +250,7 @@ public final class VerifiedStore {
         }
     }
 
-    /** As {@link #repairObject}, for a partition that the view lacks. The orphan scan deletes a late upload. */
+    /** As {@link #repairObject}, for a partition that the view lacks. The caller deletes a late upload. */
     public void uploadCopy(SegmentObject object, Path directory) throws IOException {
         verifyCopy(object, directory);
         LOG.info("Repairing object {} from this node's cache", object.getKey());

@@ -3,6 +3,8 @@ package io.tidemark.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
@@ -14,7 +16,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,6 +88,35 @@ class UnusedCachesTest {
                 .deleteCaches(new VerifiedStore(store, controller));
 
         assertThat(directory.resolve("store/a1-p0-1.rows")).hasBinaryContent(content);
+        assertThat(file).doesNotExist();
+    }
+
+    /** The segment is replaced after {@code fetchCount} fetches of the manifests, and the next fetch may fail. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "2, true"})
+    void leavesNoObjectOfASegmentThatIsReplacedMeanwhile(int fetchCount, boolean failsOnce) throws IOException {
+        Path file = createCurrentCopy();
+        FakeController changingController = new FakeController(1, 1000) {
+            private int callCount;
+
+            @Override
+            public CompletableFuture<List<PartitionManifest>> fetchManifests() {
+                callCount++;
+                if (callCount <= fetchCount) {
+                    return controller.fetchManifests();
+                }
+                return failsOnce && callCount == fetchCount + 1
+                        ? CompletableFuture.failedFuture(new TidemarkException(ErrorCode.UNAVAILABLE, "No leader"))
+                        : CompletableFuture.completedFuture(List.of(
+                                PartitionManifest.newBuilder().setVersion(100).build()));
+            }
+        };
+        ObjectStore store = ObjectStore.open(directory.resolve("store").toString());
+
+        new UnusedCaches(directory, Set.of(Role.VECTOR_READER), changingController)
+                .deleteCaches(new VerifiedStore(store, controller));
+
+        assertThat(directory.resolve("store/a1-p0-1.rows")).doesNotExist();
         assertThat(file).doesNotExist();
     }
 

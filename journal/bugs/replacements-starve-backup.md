@@ -13,7 +13,7 @@ catalog whose rows may be gone.
 I rejected one snapshot for each collection, from several checkpoints: it is not one catalog, and a name that is replaced during every flush never gets one.
 
 **Cost.** A drop frees its space up to `snapshot_retention` later, and up to 5 minutes later under a pin. Checkpoints have three new fields. While a segment is
-damaged, rows are discarded at once as before; a run that finds no quiet round by `--timeout` then saves the other collections, and exits with 1.
+damaged, or [an erasure waits](erasure-rewrites-dropped-rows-in-loop.md), rows are discarded at once as before; a run that finds no quiet round by `--timeout` then saves the other collections, and exits with 1.
 
 **Tests.** `BackupTest.aBackupHasACollectionThatIsReplacedDuringEveryFlush`, `BackupCopierTest.takesTheEarlierCatalogIfACollectionWasPublishedAfterTheFlush`,
 `CatalogHistoryTest`. The first one depends on timing, and passed once with the rows discarded at once;

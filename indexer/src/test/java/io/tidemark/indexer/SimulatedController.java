@@ -14,6 +14,7 @@ import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.controller.proto.CollectionDrop;
 import io.tidemark.controller.proto.CommandId;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.Genesis;
@@ -154,5 +155,14 @@ final class SimulatedController extends FakeController {
     @Override
     public boolean isCollectionDropped(long collectionId) {
         return collectionId < view.getNextCollectionId() && findCollectionById(collectionId) == null;
+    }
+
+    @Override
+    public long getDroppedTs(long collectionId) {
+        return view.getDropsList().stream()
+                .filter(drop -> drop.getCollectionId() == collectionId)
+                .mapToLong(CollectionDrop::getTs)
+                .findAny()
+                .orElse(0);
     }
 }

@@ -421,12 +421,23 @@ class StoreFaultSimulationTest {
     }
 
     private void mergeForErasure(int partition) throws IOException {
-        Optional<MergePolicy.Merge> merge = MergePolicy.selectErasureMerge(
+        Optional<MergePolicy.Merge> merge = selectErasureMerge(partition);
+        if (merge.isPresent()) {
+            List<SegmentInfo> earlierSegments =
+                    controller.getManifest(partition).getSegmentsList();
+            commitEdit(indexer.mergeSegments(partition, merge.get(), 1));
+            assertThat(selectErasureMerge(partition)
+                            .orElse(MergePolicy.Merge.NONE)
+                            .inputs())
+                    .as("the inputs of the erasure's next merge")
+                    .isSubsetOf(earlierSegments);
+        }
+    }
+
+    private Optional<MergePolicy.Merge> selectErasureMerge(int partition) {
+        return MergePolicy.selectErasureMerge(
                 controller.getManifest(partition),
                 controller.getErasurePlan().getTargetsOrDefault(partition, ErasurePlan.Target.getDefaultInstance()));
-        if (merge.isPresent()) {
-            commitEdit(indexer.mergeSegments(partition, merge.get(), 1));
-        }
     }
 
     private void advancePurges() throws IOException {

@@ -399,6 +399,12 @@ public class FakeController implements ControllerClient, ClusterView {
     }
 
     @Override
+    public boolean mayHaveDamage() {
+        return IntStream.range(0, getPartitionCount())
+                .anyMatch(partition -> getManifest(partition).getDamageCount() > 0);
+    }
+
+    @Override
     public CompletableFuture<Garbage> getGarbage(boolean includeReferences) {
         return CompletableFuture.completedFuture(manifests.getGarbage(includeReferences));
     }

@@ -225,7 +225,6 @@ public final class SegmentPublisher {
     public Retention getRetention() {
         // A segment records that it omits the drops through its horizon. The view has only those through its cut.
         return new Retention(
-                Math.min(view.getLatestCut().getTs(), view.getGcHorizonTs()),
-                id -> DroppedRows.canDiscardRows(view, id));
+                Math.min(view.getLatestCut().getTs(), view.getGcHorizonTs()), DroppedRows.selectDiscardableIds(view));
     }
 }

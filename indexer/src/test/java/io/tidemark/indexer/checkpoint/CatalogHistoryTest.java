@@ -4,19 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.indexer.merge.SegmentPublisher;
 import io.tidemark.testsupport.FakeController;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 
 class CatalogHistoryTest {
     private boolean hasDamage;
     private long detectedDamageCount;
+    private ErasurePlan erasurePlan = ErasurePlan.getDefaultInstance();
 
     private final FakeController controller = new FakeController(1, TimeUnit.HOURS.toMicros(1)) {
         @Override
         public boolean mayHaveDamage() {
             return hasDamage;
+        }
+
+        @Override
+        public ErasurePlan getErasurePlan() {
+            return erasurePlan;
         }
     };
 
@@ -49,23 +58,71 @@ class CatalogHistoryTest {
     @Test
     void aDropKeepsItsRowsForFiveMinutesUnlessThereIsDamage() {
         controller.dropCollection(original.getId());
-        assertThat(DroppedRows.canDiscardRows(controller, original.getId())).isFalse();
+        assertThat(selectDiscardedIds()).rejects(original.getId());
         hasDamage = true;
-        assertThat(DroppedRows.canDiscardRows(controller, original.getId())).isTrue();
+        assertThat(selectDiscardedIds()).accepts(original.getId());
         hasDamage = false;
         controller.commitCut(TimeUnit.MINUTES.toMicros(5), true);
-        assertThat(DroppedRows.canDiscardRows(controller, original.getId())).isTrue();
+        assertThat(selectDiscardedIds()).accepts(original.getId());
     }
 
     @Test
     void flushesAndMergesKeepTheRowsOfADropUntilTheGcHorizonPassesIt() {
-        SegmentPublisher publisher = new SegmentPublisher(null, controller, null, _ -> {});
         controller.dropCollection(original.getId());
-        assertThat(publisher.getRetention().isCollectionDropped()).rejects(original.getId());
+        assertThat(selectDiscardedIds()).rejects(original.getId());
 
         controller.gcHorizonTs = controller.getDroppedTs(original.getId());
 
-        assertThat(publisher.getRetention().isCollectionDropped()).accepts(original.getId());
+        assertThat(selectDiscardedIds()).accepts(original.getId());
+    }
+
+    @Test
+    void flushesAndMergesDiscardADropThatAnErasureAwaits() {
+        Collection other = controller.createCollection("other", 1);
+        controller.dropCollection(original.getId());
+        controller.dropCollection(other.getId());
+        setErasureTarget(1, List.of(original.getId()));
+
+        assertThat(selectDiscardedIds()).accepts(original.getId()).rejects(other.getId());
+    }
+
+    @Test
+    void aTaskKeepsDiscardingADropAfterTheDamageHasEnded() {
+        controller.dropCollection(original.getId());
+        hasDamage = true;
+        LongPredicate isDiscarded = selectDiscardedIds();
+        hasDamage = false;
+
+        assertThat(isDiscarded).accepts(original.getId());
+    }
+
+    /** The next erasure removes the id from the plan once the rows are gone. */
+    @Test
+    void offersNoCatalogWhoseRowsAnErasureMayHaveDiscarded() {
+        Checkpoint first = replaceDuringFlush();
+        setErasureTarget(1, List.of(first.getCollections(0).getId()));
+        setErasureTarget(2, List.of());
+
+        assertThat(replaceDuringFlush().hasEarlierCatalog()).isFalse();
+        var _ = replaceDuringFlush();
+        assertThat(replaceDuringFlush().hasEarlierCatalog()).isTrue();
+    }
+
+    private void setErasureTarget(long erasureTs, List<Long> laterDroppedIds) {
+        erasurePlan = ErasurePlan.newBuilder()
+                .putTargets(
+                        0,
+                        ErasurePlan.Target.newBuilder()
+                                .setErasureTs(erasureTs)
+                                .addAllLaterDroppedIds(laterDroppedIds)
+                                .build())
+                .build();
+    }
+
+    private LongPredicate selectDiscardedIds() {
+        return new SegmentPublisher(null, controller, null, _ -> {})
+                .getRetention()
+                .isCollectionDropped();
     }
 
     private Checkpoint replaceDuringFlush() {

@@ -8,11 +8,11 @@ shards. The next leader answered the retransmission with "A new log shard needs 
 **Fix.** The leader puts its refusal into the entry. Every reply to a command now comes from `CommandOutcomes`, so all transmissions get the first outcome.
 
 A reindex's step had the same mistake in the broker. It turned `commit_unknown` into 503, although its publication could still commit. Its commands now
-pass through `Commands`, and it answers `commit_unknown`, which the client retries.
+pass through `Commands`, and it answers `commit_unknown`, which the client retries. So does a bulk load's update if the status that it reads after its commit fails.
 
 **Rejected.** Looking up the outcome before the check: another transmission can be in flight, or arrive after the refusal.
 
 **Cost.** Such a refusal takes a cut, and a reindex's step takes one more. `IdentifiedCommand` has a new field; entries without it replay as before.
 
 **Tests.** `ControllerMemberTest.aLeaderWithoutLogNodesDoesNotRefuseACommittedShardCount`,
-`ControllerMemberTest.everyTransmissionOfATopologyChangeGetsItsFirstOutcome`, `ReindexStepTest.unconfirmedPublicationIsNotRefused`.
+`ControllerMemberTest.everyTransmissionOfATopologyChangeGetsItsFirstOutcome`, `ReindexStepTest.unconfirmedPublicationIsNotRefused`, `LoadRoutesTest`.

@@ -3,10 +3,8 @@ package io.tidemark.broker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.node.NetworkLoop;
 import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -67,7 +65,7 @@ class LateRequestTest extends BrokerFixture {
                 formatRequest("DELETE", TICKETS, ""),
                 formatRequest("PUT", "/v1/collections/articles", "{}"));
 
-        CountDownLatch resumption = blockNetworkLoops();
+        CountDownLatch resumption = NetworkLoops.blockLoops();
         try {
             for (String request : requests) {
                 sendRawRequest(request).close();
@@ -87,7 +85,7 @@ class LateRequestTest extends BrokerFixture {
     @Test
     void aClientThatHasOnlyEndedItsOutputIsServed() throws IOException {
         String request = formatRequest("POST", TICKETS + "/write", WRITE_BODY);
-        CountDownLatch resumption = blockNetworkLoops();
+        CountDownLatch resumption = NetworkLoops.blockLoops();
         try (Socket socket = sendRawRequest(request + request)) {
             socket.shutdownOutput();
             resumption.countDown();
@@ -102,7 +100,7 @@ class LateRequestTest extends BrokerFixture {
     @Test
     void aBatchWhoseClientHasOnlyEndedItsOutputCommitsItsWrite() throws IOException {
         String body = "{\"path\": \"" + TICKETS + "/write\"}\n" + WRITE_BODY + "\n{\"path\": \"/unknown\"}\n{}\n";
-        CountDownLatch resumption = blockNetworkLoops();
+        CountDownLatch resumption = NetworkLoops.blockLoops();
         try (Socket socket = sendRawRequest(formatRequest("POST", "/v1/batch", body))) {
             socket.shutdownOutput();
             resumption.countDown();
@@ -138,19 +136,6 @@ class LateRequestTest extends BrokerFixture {
                 .filter(line -> line.contains("code=\"unavailable\"") && !line.contains("readyz"))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
                 .sum();
-    }
-
-    private static CountDownLatch blockNetworkLoops() {
-        CountDownLatch resumption = new CountDownLatch(1);
-        NetworkLoop.getGroup().forEach(loop -> {
-            CountDownLatch start = new CountDownLatch(1);
-            loop.execute(() -> {
-                start.countDown();
-                Uninterruptibles.awaitUninterruptibly(resumption);
-            });
-            Uninterruptibles.awaitUninterruptibly(start);
-        });
-        return resumption;
     }
 
     private static String formatRequest(String method, String path, String body) {

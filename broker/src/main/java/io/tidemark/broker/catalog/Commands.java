@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.query.Deadline;
@@ -54,6 +55,16 @@ public final class Commands {
                 checkClientDeadline(controller.getView(), clientDeadlineTs);
             }
             throw e;
+        }
+    }
+
+    /** Throws {@code commit_unknown} instead of a refusal, which would deny the command that committed at {@code committedTs}. */
+    public static ClusterStatus getStatusAfterCommit(ControllerClient controller, long committedTs, Deadline deadline) {
+        try {
+            return Futures.awaitController(controller.getStatus(), deadline);
+        } catch (TidemarkException e) {
+            throw new CommitUnknownException(
+                    "The change has committed, but its result is not known. " + e.getMessage(), committedTs);
         }
     }
 

@@ -16,6 +16,7 @@ import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpResponseEncoder;
 import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpResponseStatus;
 import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpUtil;
 import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpVersion;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.tidemark.node.NetworkLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +74,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private boolean isLastRequest;
     private boolean isInputEnded;
+    /** The TLS engine answers a client's close_notify with its own, so no response can follow, although TCP stays open. */
+    private boolean isTlsClosed;
 
     private ClientConnection(Channel channel, RequestDispatcher dispatcher) {
         this.channel = channel;
@@ -182,8 +185,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         // The end of a stream is not visible behind pipelined requests.
         boolean mayHaveClosed = isInputEnded
                 || (decoder.hasBufferedInput() && dispatcher.getPauses().sumPausesSince(pauseBaselineNanos) > 0);
-        if (!mayHaveClosed || !channel.isActive()) {
-            return CompletableFuture.completedFuture(channel.isActive());
+        boolean isOpen = channel.isActive() && !isTlsClosed;
+        if (!mayHaveClosed || !isOpen) {
+            return CompletableFuture.completedFuture(isOpen);
         }
         if (probeResult == null) {
             if (isWriting || responseBytes.get() > 0) {
@@ -270,6 +274,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             channelInactive(context);
+        } else if (event instanceof SslCloseCompletionEvent) {
+            isTlsClosed = true;
         }
     }
 

@@ -102,6 +102,10 @@ abstract class HttpServerFixture {
         return 100;
     }
 
+    int getPort() {
+        return server.getPort();
+    }
+
     Socket sendText(String text) throws IOException {
         Socket socket = closer.register(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
         socket.setSoTimeout(60_000);

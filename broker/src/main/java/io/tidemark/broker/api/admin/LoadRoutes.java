@@ -10,6 +10,7 @@ import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Release;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.api.proto.LoadPhase;
 import io.tidemark.api.proto.LoadStatus;
@@ -71,11 +72,11 @@ record LoadRoutes(ControllerClient controller) {
 
     private LoadStatus.Builder updateLoad(UpdateLoad update, Deadline deadline) {
         Command command = Command.newBuilder().setUpdateLoad(update).build();
-        LoadStatus.Builder status =
-                Commands.commitCommand(controller, command, Long.MAX_VALUE, deadline).getLoadStatus().toBuilder();
+        CommandResult result = Commands.commitCommand(controller, command, Long.MAX_VALUE, deadline);
+        LoadStatus.Builder status = result.getLoadStatus().toBuilder();
         if (status.getPhase() == LoadPhase.LOAD_PUBLISHING && status.getOwnedIndexesCount() > 0) {
             long loadedTs = status.getCollection().getLoadedTs();
-            Futures.awaitController(controller.getStatus(), deadline).getNodesList().stream()
+            Commands.getStatusAfterCommit(controller, result.getTs(), deadline).getNodesList().stream()
                     .filter(ClusterStatus.Node::getIsAlive)
                     .map(ClusterStatus.Node::getReport)
                     .filter(report ->

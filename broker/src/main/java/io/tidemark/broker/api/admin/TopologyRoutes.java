@@ -1,6 +1,5 @@
 package io.tidemark.broker.api.admin;
 
-import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ControllerClient;
@@ -107,15 +106,9 @@ record TopologyRoutes(ControllerClient controller) {
         return Futures.awaitController(controller.getStatus(), exchange.createDefaultDeadline());
     }
 
-    /** A refusal of the status would deny the change. */
     private ClusterStatus getStatusAfterChange(ChangeTopology change, Exchange exchange) {
         long committedTs = submitChange(change, exchange);
-        try {
-            return getStatus(exchange);
-        } catch (TidemarkException e) {
-            throw new CommitUnknownException(
-                    "The change has committed, but its result is not known. " + e.getMessage(), committedTs);
-        }
+        return Commands.getStatusAfterCommit(controller, committedTs, exchange.createDefaultDeadline());
     }
 
     /** Returns the timestamp of the change. */

@@ -24,6 +24,7 @@ import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.node.ListenAddress;
 import io.tidemark.node.NetworkLoop;
 import io.tidemark.platform.AcceptQueue;
+import io.tidemark.platform.PeriodicTasks;
 import io.tidemark.security.NodeCredentials;
 import io.tidemark.security.TlsIdentity;
 import java.io.IOException;
@@ -105,10 +106,8 @@ public final class HttpServer implements AutoCloseable {
         address = new InetSocketAddress(
                 requestedAddress.getAddress(), ((InetSocketAddress) listener.localAddress()).getPort());
         long intervalMs = ConnectionMonitor.CHECK_INTERVAL_MS;
-        var _ = acceptor.scheduleWithFixedDelay(
-                monitor::checkConnections, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
-        var _ = acceptor.scheduleWithFixedDelay(
-                dispatcher.getPauses()::recordTick, 0, intervalMs, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(acceptor, intervalMs, intervalMs, monitor::checkConnections);
+        PeriodicTasks.scheduleTask(acceptor, 0, intervalMs, dispatcher.getPauses()::recordTick);
     }
 
     /** Serves HTTPS if there are {@code credentials}. */

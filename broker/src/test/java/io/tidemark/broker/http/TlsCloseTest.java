@@ -42,7 +42,7 @@ class TlsCloseTest extends HttpServerFixture {
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
         try (Socket transport = new Socket(InetAddress.getLoopbackAddress(), getPort()) {
-            /** The client sends its FIN only after the broker's close_notify. */
+            // The client sends its FIN only after the broker's close_notify.
             @Override
             public void shutdownOutput() {}
         }) {

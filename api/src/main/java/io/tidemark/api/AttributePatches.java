@@ -18,7 +18,7 @@ public final class AttributePatches {
     private AttributePatches() {}
 
     public static boolean exceedsLimits(ByteString attributes, ByteString patch) {
-        // A value takes more than one byte.
+        // A value takes at least one byte.
         if (attributes.size() + patch.size() <= MAX_PATCHED_VALUE_COUNT) {
             return false;
         }

@@ -20,6 +20,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PatchGuardTest extends BrokerFixture {
     /** Two of these reach the limit of values. */
@@ -70,6 +72,19 @@ class PatchGuardTest extends BrokerFixture {
         assertThat(patch.getCheckedTs()).isEqualTo(upsertTs);
         assertThat(patch.getHeadroom()).isEqualTo(99_998);
         assertThat(log.changes.get(2).record().hasAttributeGrowth()).isFalse();
+    }
+
+    /** The integer 1 takes one byte of a packed array, so these documents have nearly as many values as bytes. */
+    @ParameterizedTest
+    @ValueSource(ints = {16_385, 30_000, 32_700})
+    void headroomCountsAnArrayOfOneByteIntegers(int elementCount) {
+        Map<String, ?> attributes = Map.of("a", Collections.nCopies(elementCount, 1));
+        writeDocuments(List.of(Map.of("id", "t-1", "text", "", "attributes", attributes)));
+        sendPatch("b", 1, 30_000).requireSuccess();
+
+        assertThat(log.changes.get(1).record().getAttributeGrowth().getSize()).isEqualTo(elementCount);
+        assertThat(log.changes.get(2).record().getAttributeGrowth().getHeadroom())
+                .isEqualTo(200_000 - elementCount - 1);
     }
 
     @Test

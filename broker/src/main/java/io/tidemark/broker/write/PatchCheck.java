@@ -23,9 +23,9 @@ record PatchCheck(long snapshotTs, int maxResultSize, long patchedRowBytes) {
     /** A hash takes two bytes as a varint. */
     private static final int ID_HASH_COUNT = 1 << 14;
 
-    /** Returns false only if the size is within the reserved one. A value takes at least two bytes. */
+    /** Returns false only if the size is within the reserved one. A small integer of an array takes one byte. */
     static boolean isLarge(ByteString attributes) {
-        return attributes.size() > 2 * RESERVED_SIZE;
+        return attributes.size() > RESERVED_SIZE;
     }
 
     /** Sets the record's {@link AttributeGrowth}, if it has any. */

@@ -116,7 +116,7 @@ final class BatchRunner {
     }
 
     /**
-     * Returns the share of the first request of a batch that starts with {@code prefix}, or the empty string if that
+     * Returns the share of the first request of a batch that starts with {@code prefix}, or that of its key if that
      * request is invalid or forbidden.
      */
     String findFirstShare(byte[] prefix, ApiKey key) {
@@ -124,12 +124,12 @@ final class BatchRunner {
             RouteTable.Match match = routes.matchPath(BatchParser.parseFirstPath(prefix));
             TimedRoute route = match.routes().get(Method.POST);
             if (route == null) {
-                return "";
+                return shareNames.selectKeyShare(key);
             }
             route.policy().checkKey(key, match.parameter());
             return shareNames.selectShare(route, match.parameter(), key);
         } catch (TidemarkException _) {
-            return "";
+            return shareNames.selectKeyShare(key);
         }
     }
 

@@ -13,14 +13,23 @@ record ShareNames(Predicate<String> isExistingCollection) {
     /** No collection's name starts with a slash. */
     private static final String ABSENT_COLLECTION_PREFIX = "/absent/";
 
-    /** A hidden collection uses the share of its base name. All absent collections of one key have one share. */
+    /** A hidden collection uses the share of its base name. */
     String selectShare(TimedRoute route, String pathParameter, ApiKey key) {
         if (route.policy().scope() != AccessPolicy.Scope.COLLECTION) {
-            return route.endpoint().path();
+            boolean isLimitedKey = route.policy().scope() == AccessPolicy.Scope.KEY && !key.coversAllCollections();
+            return isLimitedKey ? selectKeyShare(key) : route.endpoint().path();
         }
         String baseName = CollectionNames.getBaseName(pathParameter);
         return isExistingCollection.test(baseName) || isExistingCollection.test(pathParameter)
                 ? baseName
-                : ABSENT_COLLECTION_PREFIX + key.name();
+                : selectKeyShare(key);
+    }
+
+    /** For a request without an existing collection: the first one that its key lists by name, or else one share for the key. */
+    String selectKeyShare(ApiKey key) {
+        return key.collectionPatterns().stream()
+                .filter(isExistingCollection)
+                .findFirst()
+                .orElse(ABSENT_COLLECTION_PREFIX + key.name());
     }
 }

@@ -499,20 +499,34 @@ class StoreFaultSimulationTest {
                 .toList();
     }
 
-    /** Returns the object's partition and, from a checkpoint that does not need the object, all of its live collections. */
+    /**
+     * Returns the object's partition, the sources of that partition's reindexes, the earlier collections with the names of the
+     * object's live collections and, from a checkpoint that does not need the object, all of those live collections.
+     */
     private List<SegmentInfo> listRecoverySegments(Checkpoint checkpoint, SegmentObject object) {
         List<SegmentInfo> segments =
                 new ArrayList<>(checkpoint.getManifests(object.partition()).getSegmentsList());
         SegmentInfo damaged = Iterables.find(
                 controller.listSegments(), segment -> segment.getName().equals(object.segmentName()));
-        if (!segments.contains(damaged)) {
-            checkpoint.getManifestsList().stream()
-                    .flatMap(manifest -> manifest.getSegmentsList().stream())
-                    .filter(segment -> SegmentCollections.streamIds(segment)
-                            .anyMatch(id ->
-                                    SegmentCollections.containsId(damaged, id) && !controller.isCollectionDropped(id)))
-                    .forEach(segments::add);
+        Set<Long> neededIds = new TreeSet<>();
+        for (Collection collection : controller.listCollections("")) {
+            if (Partitioning.hasPartition(collection, object.partition(), PARTITION_COUNT)) {
+                collection.getReindexSourcesList().forEach(source -> neededIds.add(source.getId()));
+            }
+            if (SegmentCollections.containsId(damaged, collection.getId())) {
+                checkpoint.getCollectionsList().stream()
+                        .filter(earlier ->
+                                earlier.getName().equals(collection.getName()) && earlier.getId() != collection.getId())
+                        .forEach(predecessor -> neededIds.add(predecessor.getId()));
+                if (!segments.contains(damaged)) {
+                    neededIds.add(collection.getId());
+                }
+            }
         }
+        checkpoint.getManifestsList().stream()
+                .flatMap(manifest -> manifest.getSegmentsList().stream())
+                .filter(segment -> SegmentCollections.streamIds(segment).anyMatch(neededIds::contains))
+                .forEach(segments::add);
         return segments;
     }
 

@@ -1,6 +1,7 @@
 package io.tidemark.cli.backup;
 
 import com.google.common.collect.Maps;
+import io.tidemark.api.CollectionNames;
 import io.tidemark.api.cluster.RunningTime;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
@@ -9,12 +10,13 @@ import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Carries out {@code --keep} after a run has committed its backup. */
 public final class BackupExpiry {
@@ -73,22 +75,30 @@ public final class BackupExpiry {
         return neededKeys;
     }
 
-    /** Returns true if {@code older} was committed with all of one of {@code lacking}, or of its name's predecessor. */
+    /** Returns true if {@code older} was committed with all of what may be an earlier version of one of {@code lacking}. */
     private boolean removeIntactCollections(Checkpoint older, List<Collection> lacking) {
-        Map<Long, Collection> byId = new HashMap<>();
-        older.getCollectionsList().forEach(collection -> byId.put(collection.getId(), collection));
-        Map<String, Collection> byName = Maps.uniqueIndex(older.getCollectionsList(), Collection::getName);
+        List<Collection> visible = older.getCollectionsList().stream()
+                .filter(collection -> !CollectionNames.isHidden(collection.getName()))
+                .toList();
+        Map<Long, Collection> byId = Maps.uniqueIndex(visible, Collection::getId);
+        Map<String, Collection> byName = Maps.uniqueIndex(visible, Collection::getName);
         IncompleteCollections omitted = new IncompleteCollections(older, Set.of());
         IncompleteCollections damaged = new IncompleteCollections(older, damagedKeys);
         Set<Collection> intact = new HashSet<>();
         boolean isNeeded = false;
         for (Collection collection : lacking) {
-            Collection earlier = byId.getOrDefault(collection.getId(), byName.get(collection.getName()));
-            if (earlier != null && !omitted.test(earlier)) {
-                isNeeded = true;
-                if (!damaged.test(earlier)) {
-                    intact.add(collection);
-                }
+            // The catalog does not record all names that a published collection has had, or the collections that it has
+            // replaced.
+            List<Collection> candidates = Stream.concat(
+                            Stream.of(collection), collection.getReindexSourcesList().stream())
+                    .flatMap(version -> Stream.ofNullable(byId.get(version.getId())))
+                    .findFirst()
+                    .or(() -> Optional.ofNullable(byName.get(collection.getName())))
+                    .map(List::of)
+                    .orElse(collection.getPublishedTs() == 0 ? List.of() : visible);
+            isNeeded |= !candidates.stream().allMatch(omitted);
+            if (!candidates.isEmpty() && candidates.stream().noneMatch(damaged)) {
+                intact.add(collection);
             }
         }
         lacking.removeAll(intact);

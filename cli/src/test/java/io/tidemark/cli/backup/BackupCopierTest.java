@@ -55,6 +55,8 @@ class BackupCopierTest {
     private final List<TimestampRange> skips = new ArrayList<>();
     private long latestTs;
     private long epochId = 1;
+    private List<Collection> evenCollections =
+            List.of(createCollection(2, "even").build());
     /** What the last run reported. */
     private List<String> problems = List.of();
 
@@ -132,6 +134,36 @@ class BackupCopierTest {
         runBackup(target, Duration.ZERO);
         assertThat(verifyBackups()).isOne();
         assertThat(problems).isEmpty();
+    }
+
+    /** The collection had the id 3 and the name {@code former}. Release 0.6.0 recorded no sources of a reindex. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true"})
+    void theLastBackupOfADamagedCollectionStaysAfterAReindexAndARename(boolean hasSources, boolean hasHiddenCopy)
+            throws Exception {
+        Collection former = createCollection(3, "former").build();
+        evenCollections = List.of(former);
+        replaceSegments(1);
+        String lastCompleteKey = runBackup(target, UNLIMITED).checkpoint().key();
+        if (hasHiddenCopy) {
+            evenCollections = List.of(createCollection(2, "former~1").build());
+            replaceSegments(1, 2);
+            runBackup(target, UNLIMITED);
+        }
+        evenCollections = List.of(createCollection(2, "even")
+                .setPublishedTs(latestTs + 1)
+                .addAllReindexSources(hasSources ? List.of(former) : List.of())
+                .build());
+        replaceSegments(1, 4);
+        damageObject(sourceDirectory.resolve(formatKey(4)), "missing");
+
+        runBackup(target, Duration.ZERO);
+
+        assertThat(Checkpoints.listKeys(target)).contains(lastCompleteKey);
+    }
+
+    private static Collection.Builder createCollection(long id, String name) {
+        return Collection.newBuilder().setId(id).setName(name).setPartitionCount(1);
     }
 
     @Test
@@ -502,8 +534,7 @@ class BackupCopierTest {
                         .addManifests(manifest)
                         .addCollections(
                                 Collection.newBuilder().setId(1).setName("odd").setPartitionCount(1))
-                        .addCollections(
-                                Collection.newBuilder().setId(2).setName("even").setPartitionCount(1))
+                        .addAllCollections(evenCollections)
                         .setLastWrite(
                                 HistoryPosition.newBuilder().setTs(latestTs).setEpochId(epochId))
                         .setEpochHistory(EpochHistory.newBuilder()

@@ -1,5 +1,7 @@
 package io.tidemark.indexer.checkpoint;
 
+import com.google.common.collect.Streams;
+import io.tidemark.api.CollectionNames;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.Partitioning;
@@ -15,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -22,38 +25,62 @@ import java.util.stream.Stream;
  * that a lost segment does not stop the erasure of other partitions.
  *
  * @param collectionsBySegment the live collections of each damaged segment
+ * @param reindexSources those of all live collections in the damaged partitions, because a replay builds all of their loads again
  */
-public record DamageHold(Map<DamagedSegment, List<Collection>> collectionsBySegment, int partitionCount) {
+public record DamageHold(
+        Map<DamagedSegment, List<Collection>> collectionsBySegment,
+        List<Collection> reindexSources,
+        int partitionCount) {
     public static DamageHold fromView(ClusterView view) {
         Map<DamagedSegment, List<Collection>> collectionsBySegment = new LinkedHashMap<>();
         DamagedSegment.listSegments(view)
                 .forEach(segment -> collectionsBySegment.put(
                         segment, segment.streamCollections(view).toList()));
-        return new DamageHold(collectionsBySegment, view.getPartitionCount());
+        int partitionCount = view.getPartitionCount();
+        List<Collection> reindexSources = collectionsBySegment.keySet().stream()
+                .map(DamagedSegment::partition)
+                .distinct()
+                .flatMap(partition -> Streams.stream(view.listCollections(""))
+                        .filter(collection -> Partitioning.hasPartition(collection, partition, partitionCount)))
+                .flatMap(collection -> collection.getReindexSourcesList().stream())
+                .distinct()
+                .toList();
+        return new DamageHold(collectionsBySegment, reindexSources, partitionCount);
     }
 
-    /** Returns the partitions whose orphans stay, because an operator may be restoring their checkpoint last. */
+    /**
+     * Returns the partitions whose orphans stay, because an operator may be restoring their checkpoint last. A restored copy
+     * may have only a collection's predecessor, whose partitions the catalog does not record.
+     */
     public BitSet selectPartitions() {
         BitSet partitions = new BitSet();
         collectionsBySegment.forEach((segment, collections) -> {
             partitions.set(segment.partition());
-            Stream.concat(collections.stream(), streamReindexSources(collections))
+            if (collections.stream().anyMatch(DamageHold::mayHavePredecessor)) {
+                partitions.set(0, partitionCount);
+            }
+            Stream.concat(collections.stream(), reindexSources.stream())
                     .flatMapToInt(collection -> Arrays.stream(Partitioning.listPartitions(collection, partitionCount)))
                     .forEach(partitions::set);
         });
         return partitions;
     }
 
+    private static boolean mayHavePredecessor(Collection collection) {
+        return collection.getPublishedTs() != 0 || collection.getPredecessorDroppedTs() != 0;
+    }
+
     /**
-     * Returns the needed object keys of an earlier checkpoint: those of the damaged partitions, of the sources of a reindex, and
-     * of a damaged segment's collections if the checkpoint predates that segment, so that it can recover them whole.
+     * Returns the needed object keys of an earlier checkpoint: those of the damaged partitions, of the sources of a reindex, of predecessors,
+     * and of a damaged segment's collections if the checkpoint predates that segment, so that it can recover them whole.
      */
     List<String> selectSegmentKeys(Checkpoint checkpoint) {
         BitSet damagedPartitions = new BitSet();
         Set<Long> collectionIds = new HashSet<>();
+        reindexSources.forEach(source -> collectionIds.add(source.getId()));
         collectionsBySegment.forEach((segment, collections) -> {
             damagedPartitions.set(segment.partition());
-            streamReindexSources(collections).forEach(source -> collectionIds.add(source.getId()));
+            collectionIds.addAll(listPredecessorIds(checkpoint, collections));
             if (segment.partition() >= checkpoint.getManifestsCount()
                     || !checkpoint
                             .getManifests(segment.partition())
@@ -67,6 +94,19 @@ public record DamageHold(Map<DamagedSegment, List<Collection>> collectionsBySegm
                         .filter(segment -> damagedPartitions.get(manifest.getPartition())
                                 || mayHaveAnyCollection(segment, collectionIds)))
                 .toList());
+    }
+
+    /** Returns the other collections that had a current or earlier name of one of {@code collections}. */
+    private static List<Long> listPredecessorIds(Checkpoint checkpoint, List<Collection> collections) {
+        Set<Long> ids = collections.stream().map(Collection::getId).collect(Collectors.toSet());
+        Set<String> names = Stream.concat(collections.stream(), streamReindexSources(collections))
+                .flatMap(collection -> Stream.of(collection.getName(), collection.getSourceName()))
+                .map(CollectionNames::getBaseName)
+                .collect(Collectors.toSet());
+        return checkpoint.getCollectionsList().stream()
+                .filter(earlier -> names.contains(earlier.getName()) && !ids.contains(earlier.getId()))
+                .map(Collection::getId)
+                .toList();
     }
 
     private static boolean mayHaveAnyCollection(SegmentInfo segment, Set<Long> collectionIds) {

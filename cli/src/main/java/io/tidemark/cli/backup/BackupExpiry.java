@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Carries out {@code --keep} after a run has committed its backup. */
@@ -80,6 +81,8 @@ public final class BackupExpiry {
         List<Collection> visible = older.getCollectionsList().stream()
                 .filter(collection -> !CollectionNames.isHidden(collection.getName()))
                 .toList();
+        Set<Long> allIds =
+                older.getCollectionsList().stream().map(Collection::getId).collect(Collectors.toSet());
         Map<Long, Collection> byId = Maps.uniqueIndex(visible, Collection::getId);
         Map<String, Collection> byName = Maps.uniqueIndex(visible, Collection::getName);
         IncompleteCollections omitted = new IncompleteCollections(older, Set.of());
@@ -87,15 +90,19 @@ public final class BackupExpiry {
         Set<Collection> intact = new HashSet<>();
         boolean isNeeded = false;
         for (Collection collection : lacking) {
-            // The catalog does not record all names that a published collection has had, or the collections that it has
-            // replaced.
+            // The catalog does not record all earlier names of a published collection, so without a match any
+            // collection may
+            // be its origin. If it was still hidden, the search continues in older backups.
             List<Collection> candidates = Stream.concat(
                             Stream.of(collection), collection.getReindexSourcesList().stream())
                     .flatMap(version -> Stream.ofNullable(byId.get(version.getId())))
                     .findFirst()
                     .or(() -> Optional.ofNullable(byName.get(collection.getName())))
                     .map(List::of)
-                    .orElse(collection.getPublishedTs() == 0 ? List.of() : visible);
+                    .orElse(
+                            collection.getPublishedTs() == 0 || allIds.contains(collection.getId())
+                                    ? List.of()
+                                    : visible);
             isNeeded |= !candidates.stream().allMatch(omitted);
             if (!candidates.isEmpty() && candidates.stream().noneMatch(damaged)) {
                 intact.add(collection);

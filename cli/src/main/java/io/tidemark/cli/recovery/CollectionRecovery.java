@@ -95,11 +95,19 @@ final class CollectionRecovery implements Closeable {
         return throughTs;
     }
 
-    /** Throws unless the point is a state that the options accept. */
-    void checkPoint() {
+    /**
+     * Throws unless the point is a state that the options accept.
+     *
+     * @param backupSnapshotTs 0 unless the checkpoint is a backup
+     */
+    void checkPoint(long backupSnapshotTs) {
         if (point.getCompleteThroughTs() < collection.getPublishedTs()) {
             throw new UnrecoverableCollectionException("it was published at " + collection.getPublishedTs()
                     + ", but the checkpoint has its writes only through " + point.getCompleteThroughTs());
+        }
+        if (point.getLostAfterTs() < collection.getCreatedTs() && collection.getCreatedTs() <= backupSnapshotTs) {
+            throw new UnrecoverableCollectionException("it was created at " + collection.getCreatedTs()
+                    + ", but this partial backup has its partitions only through " + point.getLostAfterTs());
         }
         if (!point.isSnapshot() && !options.isLatest && !options.salvages) {
             throw new UnrecoverableCollectionException(

@@ -102,7 +102,7 @@ public final class Recovery implements Closeable {
                         RecoveryPoint.findLatest(checkpoint, recovery.getPoint().collection()),
                         checkpoint.getManifestsCount());
             }
-            recovery.checkPoint();
+            recovery.checkPoint(checkpoint.getSnapshotTs());
         });
         // Collections with the same partitions share a group.
         List<List<CollectionRecovery>> groups = Lists.partition(

@@ -235,6 +235,9 @@ final class RecoverySource {
         }
         List<String> newerKeys =
                 keys.stream().filter(key -> key.compareTo(initialNewestKey) > 0).toList();
+        if (newerKeys.isEmpty() && !keys.contains(checkpoint.key())) {
+            throw new IOException(checkpoint.key() + " has expired during the run; choose another --catalog");
+        }
         Optional<StoredCheckpoint> newer = StoredCheckpoint.findNewest(store, newerKeys, _ -> true)
                 .filter(newest -> !newest.content()
                         .getManifests(partition)

@@ -9,6 +9,7 @@ import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +36,32 @@ class RecoverySourceTest {
             assertThatThrownBy(() -> source.loadPartition(0, checkpoint.getCollectionsList())
                             .close())
                     .hasMessageContaining("unmounted");
+        }
+    }
+
+    @Test
+    void theObjectsOfAnExpiredBackupDoNotCountAsLost(@TempDir Path directory) throws IOException {
+        Checkpoint.Builder checkpoint = Checkpoint.newBuilder().setFormatVersion(Checkpoints.FORMAT_VERSION);
+        checkpoint.addCollectionsBuilder().setName("tickets").setPartitionCount(1);
+        checkpoint.addManifestsBuilder();
+        RecoveryOptions options = new RecoveryOptions();
+        options.temporaryDirectory = directory;
+        options.checkpointKey = Checkpoints.formatKey(50);
+        try (ObjectStore store = ObjectStore.open(directory.resolve("store").toString())) {
+            Checkpoints.writeCheckpoint(store, 60, checkpoint.build(), directory);
+            checkpoint
+                    .getManifestsBuilder(0)
+                    .addSegmentsBuilder()
+                    .setName("a1-p0-1")
+                    .addFilesBuilder()
+                    .setExtension("rows");
+            Checkpoints.writeCheckpoint(store, 50, checkpoint.build(), directory);
+            RecoverySource source = new RecoverySource(store, options, _ -> {});
+            store.deleteObjects(List.of(options.checkpointKey));
+
+            assertThatThrownBy(() -> source.loadPartition(0, checkpoint.getCollectionsList())
+                            .close())
+                    .hasMessageContaining("has expired during the run");
         }
     }
 

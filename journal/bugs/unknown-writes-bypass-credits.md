@@ -8,6 +8,7 @@
 **Fix.** After `commit_unknown`, the credits are held until the readers have applied `commit_deadline_ts` for that collection. That timestamp is in the
 future, so the held writes are now ordered by timestamp; in order of arrival, it would delay the credits of every later write.
 
-**Cost.** After a timeout, a write that never commits holds its credits for the rest of the commit window.
+**Cost.** After a timeout, a write that never commits holds its credits for the rest of the commit window. So did one that
+committed, until [a second fix](unknown-writes-delay-failover.md).
 
 **Tests.** `UnknownWriteCreditsTest`, `WriteCreditsTest.writeWithAnUnknownOutcomeDelaysNoLaterWritesCredits`.

@@ -3,6 +3,7 @@ package io.tidemark.broker;
 import io.tidemark.api.CommitUnknownException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class UnknownWriteCreditsTest extends BrokerFixture {
@@ -12,12 +13,35 @@ class UnknownWriteCreditsTest extends BrokerFixture {
         log.appendAction = () -> {
             throw new CommitUnknownException("The log did not confirm the write", commitDeadlineTs);
         };
-        AWAIT.until(() -> sendWrite(400).status() == 429);
+        exhaustCredits();
 
         log.appendAction = () -> {};
         writeDocuments(List.of(Map.of("id", "t-2", "text", "advances the timestamp")));
 
         sendWrite(30_000).requireSuccess();
+    }
+
+    @Test
+    void writesThatSettleReturnTheirCreditsBeforeTheirCommitDeadline() {
+        CompletableFuture<Long> settledTs = new CompletableFuture<>();
+        log.appendAction = () -> {
+            throw new CommitUnknownException(
+                    "The log did not confirm the write", log.getLatestTs() + 60_000_000, settledTs);
+        };
+        exhaustCredits();
+
+        log.appendAction = () -> {};
+        settledTs.complete(log.getLatestTs());
+
+        // It waits 1 s for credits. Readers that apply nothing for 2 s would return them anyway.
+        sendWrite(2_000).requireSuccess();
+    }
+
+    /** A flow has credits for two requests of any size. A cold broker can also refuse a short request for other reasons. */
+    private void exhaustCredits() {
+        sendWrite(30_000).requireError(504, "commit_unknown");
+        sendWrite(30_000).requireError(504, "commit_unknown");
+        sendWrite(400).requireError(429, "overloaded");
     }
 
     private Response sendWrite(int timeoutMs) {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -39,6 +40,8 @@ final class PendingBatch {
     private final List<PendingRecord> records;
     private final long createdNanos;
     private final long windowMicros;
+    /** See {@link CommitUnknownException#getSettledTs}. */
+    private final CompletableFuture<Long> settledTs = new CompletableFuture<>();
     // The shard's ranges in which the batch could commit, from the batch's creation through scannedTs.
     private final List<ShardRange> ranges = new ArrayList<>();
     private long scannedTs;
@@ -170,7 +173,7 @@ final class PendingBatch {
 
     /**
      * Completes the records that committed or timed out, and passes those that are proved void to {@code voidSink}.
-     * Returns true once the batch is no longer responsible for any record.
+     * Returns true once the batch is no longer responsible for any record, and can commit in no later cut.
      */
     boolean resolveRecords(ClusterView view, long nowNanos, Consumer<PendingRecord> voidSink, Stage.Listener stages) {
         boolean isApplied = reply.getOutcome() == AppendReply.Outcome.APPLIED;
@@ -185,6 +188,7 @@ final class PendingBatch {
             for (PendingRecord record : records) {
                 completeRecord(view, range, record, commitTs++, voidSink);
             }
+            settledTs.complete(commitTs - 1);
             return true;
         }
         // Without a reply, the batch could be in any range of its shard that no member has checked.
@@ -192,14 +196,23 @@ final class PendingBatch {
         if (scannedTs >= lastCommitTs && (isApplied || isAbsent)) {
             records.forEach(
                     hasMetFullDisk ? this::refuseForFullDisk : record -> voidSink.accept(record.countVoidCopy()));
+            settledTs.complete(lastCommitTs);
             return true;
         }
-        records.stream().filter(record -> record.isExpired(nowNanos)).forEach(this::failAsUnknown);
-        return records.stream().allMatch(record -> record.result().isDone());
+        records.stream()
+                .filter(record -> record.isExpired(nowNanos) && !record.result().isDone())
+                .forEach(this::failAsUnknown);
+        // The view's cut ends the wait, because the cuts above scannedTs may have expired.
+        if (view.getLatestCut().getTs() >= lastCommitTs) {
+            settledTs.complete(lastCommitTs);
+        }
+        return settledTs.isDone()
+                && records.stream().allMatch(record -> record.result().isDone());
     }
 
     void abandonRecords() {
         records.forEach(this::failAsUnknown);
+        settledTs.complete(lastCommitTs);
     }
 
     private boolean containsBatch(ShardRange range) {
@@ -237,6 +250,7 @@ final class PendingBatch {
                         "Log shard " + shardId
                                 + " or the sequencer did not confirm the write within timeout_ms. It commits at or"
                                 + " before commit_deadline_ts, or never; read with that min_ts to find out",
-                        LogFormat.getCommitDeadlineTs(record.record(), batch.getCommitDeadlineTs())));
+                        LogFormat.getCommitDeadlineTs(record.record(), batch.getCommitDeadlineTs()),
+                        settledTs));
     }
 }

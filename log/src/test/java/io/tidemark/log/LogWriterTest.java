@@ -75,6 +75,11 @@ class LogWriterTest {
                 assertThat(commitTs == null || commitTs <= unknown.getCommitDeadlineTs())
                         .as(description)
                         .isTrue();
+                if (commitTs != null) {
+                    assertThat(unknown.getSettledTs().getNow(Long.MAX_VALUE))
+                            .as(description)
+                            .isGreaterThanOrEqualTo(commitTs);
+                }
                 outcomes.add(commitTs == null ? "unknown and void" : "unknown and committed");
             } else {
                 assertThat(getErrorCode(write)).as(description).isEqualTo(ErrorCode.UNAVAILABLE);
@@ -102,6 +107,31 @@ class LogWriterTest {
             simulation.scheduleWrite(timeMs, 5_000);
         }
         return simulation;
+    }
+
+    @Test
+    void writeThatCommitsAfterItsTimeoutSettlesAtItsCommit() {
+        WriterSimulation simulation = new WriterSimulation(0);
+        simulation.shards.forEach(shard -> shard.commitDelayMs = 500);
+        simulation.scheduleWrite(1_000, 300);
+        simulation.runUntil(2_000);
+
+        CommitUnknownException unknown =
+                (CommitUnknownException) simulation.writes.getFirst().result().exceptionNow();
+        assertThat(unknown.getSettledTs())
+                .isCompletedWithValue(simulation.listCommits().getFirst().commitTs());
+    }
+
+    @Test
+    void writeWithoutAnyReplySettlesByItsDeadline() {
+        WriterSimulation simulation = new WriterSimulation(0);
+        simulation.shards.forEach(shard -> shard.commitDelayMs = 60_000);
+        simulation.scheduleWrite(1_000, 300);
+        simulation.runUntil(6_000);
+
+        CommitUnknownException unknown =
+                (CommitUnknownException) simulation.writes.getFirst().result().exceptionNow();
+        assertThat(unknown.getSettledTs()).isCompletedWithValueMatching(ts -> ts <= unknown.getCommitDeadlineTs());
     }
 
     @Test

@@ -137,10 +137,10 @@ final class WriteCredits {
             }
         }
 
-        /** The write may commit at any timestamp up to {@code commitDeadlineTs}, so the readers must apply that one. */
-        void recordUnknownOutcome(long commitDeadlineTs) {
+        /** The write may commit at any timestamp up to {@code settledTs}, so the readers must apply that one. */
+        void recordUnknownOutcome(long settledTs) {
             synchronized (WriteCredits.this) {
-                holdCreditsUntil(commitDeadlineTs);
+                holdCreditsUntil(settledTs);
             }
         }
 

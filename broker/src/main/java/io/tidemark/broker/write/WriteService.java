@@ -229,7 +229,7 @@ public final class WriteService {
         try {
             commitTs = appendRecord(record, deadline);
         } catch (CommitUnknownException e) {
-            request.recordUnknownOutcome(e.getCommitDeadlineTs());
+            var _ = e.getSettledTs().thenAccept(request::recordUnknownOutcome);
             throw e;
         } catch (RuntimeException | Error e) {
             request.recordFailure();

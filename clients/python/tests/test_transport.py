@@ -273,6 +273,27 @@ class TransportTest(unittest.TestCase):
                 client.write("c", commit_deadline_ts=9)
         self.assertEqual(len(isolated_server.requests), 1)
 
+    def test_avoids_broker_whose_proxy_responds(self):
+        for reply in [(502, "<html>"), (503, "no healthy upstream"), PROXY_RESPONSE]:
+            proxy, proxy_url = self.start_server(is_stopping=False)
+            proxy.replies += [reply] * 8
+            self.server.replies += [COMMITTED] * 8
+            with self.subTest(reply=reply), Client([self.url, proxy_url]) as client:
+                for _ in range(8):
+                    with contextlib.suppress(TidemarkError):
+                        client.write("c", commit_deadline_ts=9)
+                self.assertEqual(len(proxy.requests), 1)
+
+    def test_write_that_cannot_be_encoded_delays_no_later_write(self):
+        self.server.replies += [COMMITTED] * 4
+        self.client.write("c")
+        for value in [float("nan"), {1}, "\ud800"]:
+            with self.assertRaises((ValueError, TypeError)):
+                self.client.write("c", upserts=[{"id": "a", "text": "t", "attributes": {"x": value}}])
+            self.server.paths.clear()
+            self.client.write("c", deletes=["a"])
+            self.assertEqual(len(self.server.paths), 1)
+
     def test_forked_child_writes_while_a_thread_of_its_parent_holds_a_lock(self):
         is_locked, is_forked = threading.Event(), threading.Event()
 

@@ -86,6 +86,9 @@ class BrokerEndpoint:
             else:
                 connection.close()
 
+    def exclude_broker(self) -> None:
+        self.excluded_until = time.monotonic() + _EXCLUSION_SECONDS
+
     def close(self) -> None:
         while (connection := self._pop_idle_connection()) is not None:
             connection.close()
@@ -99,7 +102,7 @@ class BrokerEndpoint:
             self.unavailable_until = max(self.unavailable_until, end_time)
 
     def _record_failure(self, code: str, message: str) -> TidemarkError:
-        self.excluded_until = time.monotonic() + _EXCLUSION_SECONDS
+        self.exclude_broker()
         return TidemarkError(0, code, message, retryable=True)
 
     def _acquire_connection(self) -> http.client.HTTPConnection:

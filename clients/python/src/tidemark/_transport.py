@@ -14,8 +14,8 @@ _RESPONSE_MARGIN_SECONDS = 2.0
 _INITIAL_BACKOFF_SECONDS = 0.025
 _MAX_BACKOFF_SECONDS = 2.0
 
-Body = Mapping[str, Any] | Callable[[], Mapping[str, Any]]
-"""The fields of a request, or a function that returns them for each attempt."""
+Body = Mapping[str, Any] | Callable[[], Mapping[str, Any] | bytes]
+"""The fields of a request, or a function that returns them, or their encoding, for each attempt."""
 
 
 class Transport:
@@ -46,12 +46,13 @@ class Transport:
         timeout_seconds = max(timeout_ms, 0) / 1000 + _RESPONSE_MARGIN_SECONDS
         call_number = next(self._call_numbers)
         for attempt in itertools.count(1):
-            payload = None if body is None else _encode_body(body() if callable(body) else body)
+            content = body() if callable(body) else body
+            payload = content if content is None or isinstance(content, bytes) else encode_body(content)
             response = None
             try:
                 broker = self._select_broker(call_number + attempt)
                 response = broker.exchange_request(method, path() if callable(path) else path, payload, timeout_seconds)
-                return _parse_response(broker.url, response, required_field)
+                return _parse_response(broker, response, required_field)
             except TidemarkError as error:
                 if failure_listener is not None:
                     failure_listener(error)
@@ -74,7 +75,7 @@ class Transport:
         return candidates[rotation % len(candidates)]
 
 
-def _encode_body(body: Mapping[str, Any]) -> bytes:
+def encode_body(body: Mapping[str, Any]) -> bytes:
     return json.dumps(body, ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_convert_value).encode()
 
 
@@ -86,7 +87,7 @@ def _convert_value(value: Any) -> Any:
     raise TypeError(f"a request cannot hold a value of type {type(value).__name__}")
 
 
-def _parse_response(url: str, response: Response, required_field: str) -> Any:
+def _parse_response(broker: BrokerEndpoint, response: Response, required_field: str) -> Any:
     try:
         body = json.loads(response.body)
         if response.status == 200 and isinstance(body, dict) and required_field in body:
@@ -96,5 +97,6 @@ def _parse_response(url: str, response: Response, required_field: str) -> Any:
             response.status, error["code"], error["message"], error["retryable"], error.get("commit_deadline_ts")
         )
     except (ValueError, KeyError, TypeError) as cause:
-        message = f"{url} returned status {response.status} without a valid Tidemark response body"
+        broker.exclude_broker()
+        message = f"{broker.url} returned status {response.status} without a valid Tidemark response body"
         raise TidemarkError(response.status, NO_RESPONSE, message, retryable=True) from cause

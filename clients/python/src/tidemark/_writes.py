@@ -6,10 +6,10 @@ import itertools
 import re
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, TypeVar
 
 from tidemark._locks import ProcessLocks
-from tidemark._transport import Body, Transport
+from tidemark._transport import Body, Transport, encode_body
 from tidemark.errors import TidemarkError
 
 # Timestamps stop while the controllers have no leader, so an estimate can be ahead by its sample's age.
@@ -31,6 +31,8 @@ _LATEST_TIMESTAMP = re.compile(r"latest timestamp (\d+)$")
 _Key = tuple[str, str | None]
 """A path and an id, which is None for the state that `commit_state` sets."""
 
+_Request = TypeVar("_Request")
+
 
 class _Attempts:
     """The attempts of one call, each with its own deadline."""
@@ -42,9 +44,12 @@ class _Attempts:
         self.unknown_through_ts = 0
         self.unknown_outcome: TidemarkError | None = None
 
-    def start_attempt(self) -> int:
-        self.sent_deadline_ts = self._estimate_deadline()
-        return self.sent_deadline_ts
+    def start_attempt(self, encode_request: Callable[[int], _Request]) -> _Request:
+        """Passes the deadline to `encode_request`. If that raises, nothing is sent, so no attempt is in flight."""
+        deadline_ts = self._estimate_deadline()
+        request = encode_request(deadline_ts)
+        self.sent_deadline_ts = deadline_ts
+        return request
 
     def record_failure(self, error: TidemarkError) -> None:
         if error.is_outcome_unknown:
@@ -96,7 +101,7 @@ class WriteSender:
 
         def send_attempts(attempts: _Attempts) -> Any:
             return send_write(
-                lambda: {**body, "commit_deadline_ts": attempts.start_attempt()},
+                lambda: attempts.start_attempt(lambda ts: encode_body({**body, "commit_deadline_ts": ts})),
                 failure_listener=attempts.record_failure,
             )
 
@@ -141,7 +146,7 @@ class WriteSender:
         def send_attempts(attempts: _Attempts) -> Any:
             return self._transport.execute_call(
                 method,
-                lambda: f"{path}?commit_deadline_ts={attempts.start_attempt()}",
+                lambda: attempts.start_attempt(lambda ts: f"{path}?commit_deadline_ts={ts}"),
                 body,
                 is_repeatable=is_repeatable,
                 required_field=required_field,

@@ -156,11 +156,11 @@ final class BrokerTransport implements AutoCloseable {
                         ? nextBrokerIndex.getAndIncrement()
                         : nextBatchBrokerIndexes.getAndIncrement(
                                 Math.floorMod(call.timeoutMs(), BATCH_ROTATION_COUNT)));
-        BrokerConnection.Response response = null;
+        boolean hasResponded = false;
         long startNanos = System.nanoTime();
         broker.beginRequest();
         try {
-            response = exchangeRequest(
+            BrokerConnection.Response response = exchangeRequest(
                     broker,
                     call,
                     body,
@@ -170,10 +170,16 @@ final class BrokerTransport implements AutoCloseable {
                                 broker.recordResponseStart();
                                 reader.readContent(content);
                             });
-            broker.recordStatus(response.status(), System.nanoTime() - startNanos);
+            // The reader has checked a successful batch, and a GET follows a HEAD that proves nothing.
+            hasResponded = (reader != null && response.status() == 200)
+                    || call.method().equals("HEAD")
+                    || isBrokerResponse(call, response);
+            if (hasResponded || response.status() != 200) {
+                broker.recordStatus(response.status(), System.nanoTime() - startNanos);
+            }
             return response;
         } finally {
-            broker.endRequest(response != null);
+            broker.endRequest(hasResponded);
         }
     }
 
@@ -278,10 +284,7 @@ final class BrokerTransport implements AutoCloseable {
                 }
             } else {
                 JsonNode error = Json.MAPPER.readTree(response.body()).path("error");
-                // A proxy's own error can be JSON too.
-                if (error.path("code").isString()
-                        && error.path("message").isString()
-                        && error.path("retryable").isBoolean()) {
+                if (isApiError(error)) {
                     throw new TidemarkClientException(
                             response.status(), Json.MAPPER.treeToValue(error, ApiError.class), null);
                 }
@@ -294,6 +297,23 @@ final class BrokerTransport implements AutoCloseable {
                 ApiError.NO_RESPONSE,
                 call.path() + " returned status " + response.status() + " without a valid Tidemark response body",
                 parseFailure);
+    }
+
+    private static boolean isBrokerResponse(Call call, BrokerConnection.Response response) {
+        try {
+            return response.status() == 200
+                    ? hasField(response.body(), call.requiredField())
+                    : isApiError(Json.MAPPER.readTree(response.body()).path("error"));
+        } catch (JacksonException e) {
+            return false;
+        }
+    }
+
+    /** A proxy's own error can be JSON too. */
+    private static boolean isApiError(JsonNode error) {
+        return error.path("code").isString()
+                && error.path("message").isString()
+                && error.path("retryable").isBoolean();
     }
 
     private static boolean hasField(byte[] body, String name) {

@@ -155,6 +155,38 @@ class TidemarkClientTest {
     }
 
     @Test
+    void avoidsABrokerWhoseProxyResponds() throws IOException {
+        for (Reply reply : List.of(new Reply(502, "<html>"), new Reply(503, "{}"), PROXY_REPLY)) {
+            HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+            proxy.createContext("/", exchange -> {
+                try (exchange) {
+                    exchange.sendResponseHeaders(reply.status(), 0);
+                    exchange.getResponseBody().write(reply.body().getBytes(StandardCharsets.UTF_8));
+                }
+            });
+            proxy.start();
+            int failureCount = 0;
+            try (TidemarkClient twoBrokerClient = new TidemarkClient(
+                    List.of(URI.create("http://localhost:" + proxy.getAddress().getPort()), broker))) {
+                for (int index = 0; index < 12; index++) {
+                    replies.add(new Reply(200, "{\"commit_ts\": 7}"));
+                    try {
+                        twoBrokerClient.write("c", WRITE.withCommitDeadlineTs(9L));
+                    } catch (TidemarkClientException failure) {
+                        assertThat(failure.getCode()).isEqualTo(ApiError.NO_RESPONSE);
+                        failureCount++;
+                    }
+                }
+            } finally {
+                proxy.stop(0);
+            }
+
+            // The slow start may send it another call on a stalled machine. Rotation would send it 6.
+            assertThat(failureCount).as("%s", reply).isBetween(1, 4);
+        }
+    }
+
+    @Test
     void checksChangesWithHeadAndReadsOnlyAnErrorWithGet() {
         Reply refusal = new Reply(
                 410, "{\"error\": {\"code\": \"snapshot_expired\", \"message\": \"a loss\", \"retryable\": false}}");

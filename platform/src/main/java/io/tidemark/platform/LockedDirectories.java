@@ -18,6 +18,15 @@ public final class LockedDirectories {
     /** By the lock file's absolute path. */
     private static final Map<Path, Object> FILE_KEYS = new ConcurrentHashMap<>();
 
+    /** The lock file is missing or is another file. Unlike a failure to read it, this is permanent. */
+    public static final class LostLockException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        private LostLockException(Path directory) {
+            super(directory + " was deleted, moved or replaced while this process was using it");
+        }
+    }
+
     private LockedDirectories() {}
 
     /** Covers the directory of {@code lockFile} until the result is closed. The file must stay open, so that its key is not reused. */
@@ -33,7 +42,7 @@ public final class LockedDirectories {
             Path directory = lock.getKey().resolveSibling("");
             if (path.toAbsolutePath().normalize().startsWith(directory)
                     && !lock.getValue().equals(readFileKey(lock.getKey()))) {
-                throw new IOException(directory + " was deleted, moved or replaced while this process was using it");
+                throw new LostLockException(directory);
             }
         }
     }

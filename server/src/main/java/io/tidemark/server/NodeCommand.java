@@ -2,11 +2,13 @@ package io.tidemark.server;
 
 import io.tidemark.api.cluster.Role;
 import io.tidemark.controller.ControllerAddresses;
+import io.tidemark.node.EventLoop;
 import io.tidemark.node.ListenAddress;
 import io.tidemark.node.NodeAddresses;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
+import io.tidemark.platform.LockedDirectories;
 import io.tidemark.security.NodeCredentials;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -31,6 +33,7 @@ public final class NodeCommand implements Callable<Integer> {
     public static final String RUNNING_MESSAGE = "is running as";
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
+    private static final long LOCK_CHECK_INTERVAL_MICROS = 1_000_000;
 
     @Option(
             names = "--roles",
@@ -104,7 +107,9 @@ public final class NodeCommand implements Callable<Integer> {
         // A refused start must not leave a data directory behind.
         InetAddress address = ListenAddress.resolveHost(host, credentials != null);
         ProcessExit.installHandlers();
-        try (DataDirectory _ = DataDirectory.lockDirectory(config.dataDirectory())) {
+        try (DataDirectory _ = DataDirectory.lockDirectory(config.dataDirectory());
+                EventLoop lockMonitor = new EventLoop("lock-monitor")) {
+            lockMonitor.repeatTask(() -> haltIfLockLost(config.dataDirectory()), LOCK_CHECK_INTERVAL_MICROS);
             LOG.info(
                     "Starting {} with pid {}",
                     config.name(),
@@ -120,6 +125,17 @@ public final class NodeCommand implements Callable<Integer> {
             node.stopAtNameConflict();
         }
         return 0;
+    }
+
+    /** Without the lock every write fails, and the roles would retry forever. */
+    private static void haltIfLockLost(Path directory) {
+        try {
+            LockedDirectories.checkLock(directory);
+        } catch (LockedDirectories.LostLockException failure) {
+            ProcessExit.haltProcess(failure);
+        } catch (IOException failure) {
+            LOG.debug("Cannot read the lock file of {}; retrying", directory, failure);
+        }
     }
 
     private NodeConfig createConfig() throws IOException {

@@ -19,8 +19,9 @@ import tools.jackson.databind.node.StringNode;
 public record AttributeColumn(String name, @Nullable Type type) {
     // "1.000" in a cell may mean one or one thousand.
     private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[+-]?[0-9]+\\.[0-9]{3}");
-    // Neither "1,000" nor "1,250, 12,500" is a list of the numbers between its commas.
-    private static final Pattern THOUSANDS_COMMA = Pattern.compile("[0-9],0[0-9]{2}\\b|^(?=.*,\\s).*[0-9],[0-9]{3}\\b");
+    // "[1,000]", "1,250, 12,500" and "1,234,567" may have thousands separators.
+    private static final Pattern THOUSANDS_COMMA = Pattern.compile("[0-9],0[0-9]{2}\\b|^(?=.*,\\s).*[0-9],[0-9]{3}\\b"
+            + "|^\\s*[+-]?[0-9]{1,3}(?:,[0-9]{3})++(?:\\.[0-9]*)?\\s*$");
     private static final String INTEGERS_DESCRIPTION =
             "a list of 64-bit integers without thousands separators, such as 1, 2 or [1, 2] or {1,2}";
     private static final Pattern TRUE = Pattern.compile("(?i)true|t|yes|y|1");

@@ -44,11 +44,15 @@ class AttributeColumnTest {
 
     @Test
     void refusesThousandsSeparatorsInAListOfIntegers() {
-        for (String cell : List.of("1.000, 12.000", "[1.250]", "1,000", "1,250, 12,500")) {
+        for (String cell :
+                List.of("1.000, 12.000", "[1.250]", "1,000", "1,250, 12,500", "1,234,567", " -12,500 ", "1,234.00")) {
             assertThatThrownBy(() -> convertJson("n:integers", '"' + cell + '"'))
                     .hasMessageContaining("separators");
         }
         assertThat(convertJson("n:integers", "\"101,102,0\"")).isEqualTo(List.of(101L, 102L, 0L));
+        for (String cell : List.of("12, 500", "[12,500]", "{12,500}")) {
+            assertThat(convertJson("n:integers", '"' + cell + '"')).isEqualTo(List.of(12L, 500L));
+        }
     }
 
     private static Object convertJson(String option, String json) {

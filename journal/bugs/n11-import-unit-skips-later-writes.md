@@ -10,6 +10,8 @@ microseconds`. I rejected requiring the option for every dated import, which wou
 first row, which is again two defaults.
 
 **Cost.** Whoever relied on the old default for a new collection must pass `--version-unit microseconds`. Existing collections keep
-their unit.
+their unit. With the default, a dated delete whose date equals the stored document's version is now refused in every new collection,
+as it was in those of `milliseconds`. So a soft delete that carries the row's last `updated_at` stops the import, and each repetition,
+unless the collection has `--version-unit microseconds`. The reason for that refusal, dates that 0.5.0 truncated, cannot apply to a new collection.
 
 **Tests.** `ClientCommandsTest.importAndBulkLoadDefaultToTheVersionUnitOfTheApi`.

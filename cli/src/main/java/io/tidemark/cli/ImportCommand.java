@@ -170,7 +170,7 @@ public final class ImportCommand implements Callable<Integer> {
             throws IOException {
         PrintWriter errors = spec.commandLine().getErr();
         try (ProgressReporter _ = new ProgressReporter(errors, counts::getRowCount)) {
-            reader.checkOptionsFitRows(inputs);
+            reader.checkOptionsFitRows(inputs, target.createDryRunSink());
             boolean sendsOpenBatches = true;
             try {
                 for (ImportInput input : inputs) {

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,6 +166,29 @@ class CommandOutcomeTest {
 
         assertThat(runCommand("import", file.toString())).isOne();
         assertThat(errors.toString()).contains("'\\u001b[2J\\u009b\\u000d'");
+    }
+
+    @Test
+    void versionedImportNeitherCreatesNorWritesBeforeAdvisingAVersionUnit() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("rows"),
+                "id,text,at\na,refund,2026-03-04T17:20:00Z\nb,refund,2026-03-04T17:20:00.123456Z\n");
+        List<String> methods = new CopyOnWriteArrayList<>();
+        broker.createContext("/v1/collections/", exchange -> {
+            try (exchange) {
+                methods.add(exchange.getRequestMethod());
+                exchange.sendResponseHeaders(404, 0);
+                exchange.getResponseBody()
+                        .write(REFUSAL.replace("min_ts_not_reached", "collection_not_found")
+                                .getBytes(UTF_8));
+            }
+        });
+
+        assertThat(runCommand("import", "--version-column=at", "--batch-size=1", file.toString()))
+                .isOne();
+
+        assertThat(errors.toString()).contains("rows:3", "--version-unit microseconds");
+        assertThat(methods).containsOnly("GET");
     }
 
     @Test

@@ -40,8 +40,19 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
         this.options = options;
         this.writer = writer;
         this.messages = messages;
-        binder = new SettingsBinder(
-                options, () -> findCollection(client, options.collection()) != null, this::openCollection);
+        binder = new SettingsBinder(options, this::isCollectionPresent, this::openCollection);
+    }
+
+    /** Returns a sink that checks rows against the existing or the intended settings, and creates and writes nothing. */
+    public OperationSink createDryRunSink() {
+        return new SettingsBinder(options, this::isCollectionPresent, settingsIfNew -> {
+            CollectionInfo existing = findCollection(client, options.collection());
+            return existing == null ? settingsIfNew : existing.toSettings();
+        })::bindOperation;
+    }
+
+    private boolean isCollectionPresent() {
+        return findCollection(client, options.collection()) != null;
     }
 
     @Override

@@ -50,12 +50,12 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
                 sink);
     }
 
-    /** Throws the first bad row of the regular files if it {@link #mayInvalidateEarlierRows}. */
-    public void checkOptionsFitRows(List<ImportInput> inputs) throws IOException {
+    /** Throws the first bad row of the regular files, or the first that {@code dryRunSink} refuses, if it {@link #mayInvalidateEarlierRows}. */
+    public void checkOptionsFitRows(List<ImportInput> inputs, OperationSink dryRunSink) throws IOException {
         try {
             for (ImportInput input : inputs) {
                 if (hasVersions() && input.isRegularFile()) {
-                    readOperations(input, _ -> {});
+                    readOperations(input, dryRunSink);
                 }
             }
         } catch (ImportException badRow) {

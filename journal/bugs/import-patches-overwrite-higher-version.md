@@ -6,7 +6,7 @@ with 300 attributes, a program upserted version 2. Most documents ended with ver
 **Cause.** The import compared the versions once, at the snapshot of a batch's upserts, and then sent each row's patches without a condition.
 
 **Fix.** `PartWriter` gives each patch the document's `commit_ts` as `if_commit_ts`, and reads the outcome. If the patch did not apply, either the
-document was replaced, which ends the row, or it was patched, and the row continues without the attributes that the document now has.
+document was replaced, which ends the row, or it was patched, and the row continues without [the attributes that were patched](import-restores-removed-attribute.md).
 An upsert without a version keeps the recorded version, so the change feed decides between those two cases.
 
 I rejected writing the row again after a conflict. It never mixes two documents, but a row without a version would overwrite a later acknowledged write.

@@ -90,9 +90,8 @@ public final class BackupExpiry {
         Set<Collection> intact = new HashSet<>();
         boolean isNeeded = false;
         for (Collection collection : lacking) {
-            // The catalog does not record all earlier names of a published collection, so without a match any
-            // collection may
-            // be its origin. If it was still hidden, the search continues in older backups.
+            // The catalog does not record all earlier names of a published collection, so without a
+            // match any collection may be its origin. If it was still hidden, the search continues in older backups.
             List<Collection> candidates = Stream.concat(
                             Stream.of(collection), collection.getReindexSourcesList().stream())
                     .flatMap(version -> Stream.ofNullable(byId.get(version.getId())))

@@ -43,10 +43,10 @@ final class DocumentParts {
         return parts.size() > 1;
     }
 
-    /** Returns {@code patch} without the attributes {@code storedNames}, except for the marker. */
-    static Patch omitAttributes(Patch patch, Set<String> storedNames) {
+    /** Returns {@code patch} without the attributes {@code omittedNames}, except for the marker. */
+    static Patch omitAttributes(Patch patch, Set<String> omittedNames) {
         Map<String, @Nullable Object> attributes = new LinkedHashMap<>(patch.attributes());
-        attributes.keySet().removeIf(name -> storedNames.contains(name) && !name.startsWith(MARKER_PREFIX));
+        attributes.keySet().removeIf(name -> omittedNames.contains(name) && !name.startsWith(MARKER_PREFIX));
         return new Patch(patch.id(), attributes);
     }
 
@@ -96,12 +96,12 @@ final class DocumentParts {
         return markerName == null ? parts.size() : DocumentSize.findFirstUnmarkedIndex(operation.document(), parts);
     }
 
-    private List<Patch> createPatches(int committedCount, Set<String> storedNames) {
+    private List<Patch> createPatches(int committedCount, Set<String> omittedNames) {
         List<Patch> patches = new ArrayList<>();
         int firstUnmarkedIndex = Math.max(committedCount, findFirstUnmarkedIndex());
         for (int index = committedCount; index < parts.size(); index++) {
             Map<String, @Nullable Object> attributes = new LinkedHashMap<String, @Nullable Object>(parts.get(index));
-            attributes.keySet().removeIf(storedNames::contains);
+            attributes.keySet().removeIf(omittedNames::contains);
             if (markerName != null && index == firstUnmarkedIndex) {
                 patches.add(new Patch(operation.getId(), Map.of()).withRemoval(markerName));
             } else if (markerName != null && index < firstUnmarkedIndex) {

@@ -274,6 +274,20 @@ class VersionedImportTest {
         }
     }
 
+    @Test
+    void concurrentRemovalOfALaterPartsAttributeStays() {
+        Document document = createDocument(900, "x");
+        Map<String, Object> expected = new LinkedHashMap<>(document.attributes());
+        expected.remove("a899");
+        WriteRequest removal = WriteRequest.ofPatches(List.of(new Patch("a", Map.of()).withRemoval("a899")));
+        WriteRequest voidRemoval = WriteRequest.ofPatches(
+                List.of(new Patch("a", Map.of()).withRemoval("a898").withIfCommitTs(99)));
+        for (int writeCount = 1; writeCount <= 3; writeCount++) {
+            importWithConcurrentWrite(document, writeCount, voidRemoval, removal);
+            assertThat(collection.listDocuments().getFirst().attributes()).isEqualTo(expected);
+        }
+    }
+
     /** Commits {@code requests} after the first {@code writeCount} writes of the import. */
     private void importWithConcurrentWrite(Document document, int writeCount, WriteRequest... requests) {
         collection = new FakeCollection();

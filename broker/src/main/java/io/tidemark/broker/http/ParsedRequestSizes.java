@@ -19,6 +19,9 @@ public final class ParsedRequestSizes {
 
     private static final long CONDITION_BYTES = 2 * VALUE_BYTES;
 
+    /** A phrase keeps a byte string of 48 bytes for each word, which can be one letter and a space. */
+    private static final long BYTES_PER_QUERY_BYTE = 24;
+
     private ParsedRequestSizes() {}
 
     public static long estimateWriteBytes(WriteRequest request) {
@@ -39,7 +42,9 @@ public final class ParsedRequestSizes {
         for (List<String> group : request.syntax().synonyms()) {
             valueCount += 1 + group.size();
         }
-        long sizeBytes = VALUE_BYTES * valueCount + (filter == null ? 0 : estimateFilterBytes(filter));
+        long sizeBytes = BYTES_PER_QUERY_BYTE * request.query().size()
+                + VALUE_BYTES * valueCount
+                + (filter == null ? 0 : estimateFilterBytes(filter));
         for (Boost boost : request.reranking().boosts()) {
             sizeBytes += switch (boost) {
                 case Boost.Decay _ -> VALUE_BYTES;

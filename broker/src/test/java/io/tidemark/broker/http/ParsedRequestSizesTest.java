@@ -45,7 +45,15 @@ class ParsedRequestSizesTest {
                         .isGreaterThanOrEqualTo(MIN_ELEMENT_BYTES * (ELEMENT_COUNT - 1)));
     }
 
-    /** The terms of a {@link ParsedQuery} are reserved later, once it is analyzed. */
+    @Test
+    void countsEveryTokenThatAQueryCanHave() {
+        String body = "{\"query\": \"" + "a b ".repeat(1_000) + "\"}";
+
+        assertThat(ParsedRequestSizes.estimateSearchBytes(ReadParser.parseSearch(body.getBytes(UTF_8))))
+                .isGreaterThanOrEqualTo(2_000 * MIN_ELEMENT_BYTES);
+    }
+
+    /** A {@link ParsedQuery} is counted by the size of its text. */
     private static Stream<String> listVariableComponents(Class<?> recordType) {
         return Arrays.stream(recordType.getRecordComponents()).flatMap(component -> {
             Class<?> type = component.getType();

@@ -1,4 +1,4 @@
-# Bugs of 0.4.0, and those found since
+# Bugs
 
 Names are those of the independent testers' scripts. K numbers come from the project's own records, R numbers from benchmark runs,
 and D numbers are disagreements between documents.
@@ -7,19 +7,27 @@ and D numbers are disagreements between documents.
 
 | Bug | Test | Journal |
 |---|---|---|
-| K8, below half of the minimum free space | `LocalObjectStoreTest` | [entry](bugs/k8-linked-cache-copy.md) |
-| K35: a lost segment delays erasure | `DamageRecordsTest` | [entry](bugs/k35-lost-segment-delays-erasure.md) |
+| `n1_rollback_during_garbage_collection` | `StoreFaultSimulationTest` | [entry](bugs/n1-rollback-during-garbage-collection.md) |
+| `n6_delayed_http_request_undoes_later_ones`, the rest: a proxy holds a request with its connection open | `LateRequestTest` | [entry](bugs/n6-delayed-http-request-undoes-later-ones.md) |
+| `previous_release_exports_empty_texts` | `ClientCommandsTest` | [entry](bugs/previous-release-exports-empty-texts.md) |
+| `n10_salvage_forgets_versions`; it is no longer silent | `known-bugs/n10_salvage_forgets_versions.py` | [entry](bugs/n10-salvage-forgets-versions.md) |
+| `n17_restore_repeats_timestamps`, the rest: a bare timestamp after a reboot | `ClockFailoverTest` | [entry](bugs/n17-restore-repeats-timestamps.md) |
+| `n19_vector_pages_omit_documents` | `VectorSearchTest` | [entry](bugs/n19-vector-pages-omit-documents.md) |
+| `n21_cursor_outlives_restart`, the rest: an outage with a reboot | `ClockFailoverTest` | [entry](bugs/n21-cursor-outlives-restart.md) |
+| `n32_restart_beside_lost_member_stops_writes`, [`n55_restart_during_replacement_waits_for_silent_node`](bugs/n55-restart-during-replacement-waits-for-silent-node.md) and [`replacement_stalls_after_restart`](bugs/replacement-stalls-after-restart.md); a fix lost data and was removed | `RestartBesideLostMemberTest` | [entry](bugs/n32-restart-beside-lost-member-stops-writes.md) |
+| `n56_failover_on_slow_disks` | `StorageSyncTest` | [entry](bugs/n56-failover-on-slow-disks.md) |
+| K35, and the rest of `n27_lost_segment_stops_erasure`: a lost segment delays erasure | `DamageRecordsTest` | [entry](bugs/k35-lost-segment-delays-erasure.md) |
 | K23, the rest: an earlier release's segment that is lost before its rewrite; no fix is possible | `LostSegmentTest` | [entry](bugs/lost-segment-refuses-later-collections.md) |
 | K36, the rest: earlier releases' uploads on a server that does not list them; no fix is possible | `S3FaultTest` | [entry](bugs/k36-garbage-collection-misses-objects.md) |
-| K42, the rest: readers wait for a paused shard | `SlowLinkTest` | [entry](bugs/k42-paused-shard.md) |
+| K42, the rest, or `n36_paused_shard_stalls_other_collections`: readers wait for a paused shard | `SlowLinkTest` | [entry](bugs/k42-paused-shard.md) |
 | K57, the rest: other collections' writes end the pinned feed of a collection with writes | `ErasuresTest` | [entry](bugs/k57-other-writes-end-pinned-feed.md) |
 | K46: a new cluster lacks its later capacity | `NewClusterTest` | [entry](bugs/r2-new-cluster.md) |
 | K48: latency in overload; the test covers writes, and a fix was reverted | `WriteCreditsTest` | [entry](bugs/k48-commit-latency-in-overload.md) |
 | `purge_fills_disk_and_stops_writes`, the rest: a partition that is larger than the space above the minimum | `RewriteAdmissionTest` | [entry](bugs/purge-fills-disk.md) |
 | Queries with permits bypass a merger's quota | `MergerBacklogTest` | [entry](bugs/received-results-exhaust-broker.md) |
-| A mixed batch counts as its first collection's upload; also [`mixed_batch_uploads_refuse_scan`](bugs/mixed-batch-uploads-refuse-scan.md) | `BatchUploadTest` | [entry](bugs/batch-uploads-share-one-quota.md) |
+| `n50_mixed_batch_waits_for_first_collection`: a mixed batch counts as its first collection's upload; also [`mixed_batch_uploads_refuse_scan`](bugs/mixed-batch-uploads-refuse-scan.md) | `BatchUploadTest` | [entry](bugs/batch-uploads-share-one-quota.md) |
 | K51: an import delays other searches | `SearchBesideImportTest` | [entry](bugs/k51-import-delays-searches.md) |
-| K50, the rest: very large responses in a heap below 1 GiB | `MemoryBudgetTest` | [entry](bugs/k50-shared-response-memory.md) |
+| K50, the rest, or `n51_slow_download_refuses_large_response`: very large responses in a heap below 1 GiB | `MemoryBudgetTest` | [entry](bugs/k50-shared-response-memory.md) |
 | `low_capacity_lasts_until_expiry`, `slow_reads_shrink_limit` and `sudden_load_outruns_limit`; a fix was reverted | `CapacityMeasurementTest` | [entry](load-rule.md#a-capacity-that-must-be-confirmed) |
 | `waiting_results_hold_permit`, the rest: a reader that stalls before the repeated query | `WaitingSearchPermitTest` | [entry](bugs/waiting-results-hold-permit.md) |
 | `returned_indexer_stops_flushes`, the rest: two indexers with one name and one address | `IndexerTest` | [entry](bugs/returned-indexer-stops-flushes.md) |
@@ -35,7 +43,182 @@ and D numbers are disagreements between documents.
 | A new node's RPC port stopped answering | [44 replacements under faults](bugs/leader-crash-during-removal-stops-group.md) |
 | With a lost segment, `cluster up` writes no `cluster.json` | `RepairModelTest` starts such a cluster |
 
-## Fixed: bugs with a script
+## Fixed in 0.7.0: the testers' scripts against 0.6.0
+
+The entry of a bug that is fixed in part says what remains. [Open leads](open-leads.md) lists the suspicions without a script.
+
+| Bug | Tests |
+|---|---|
+| [answers/bulk_replace_changes_version_unit](bugs/bulk-replace-changes-version-unit.md) | `ClientCommandsTest` |
+| [answers/bulk_replace_resets_field_weights](bugs/bulk-replace-resets-field-weights.md) | `ClientCommandsTest` |
+| [answers/facet_intervals_merge](bugs/facet-intervals-merge.md) | `RelevanceOptionsTest` |
+| [answers/import_changes_numbers](bugs/import-changes-numbers.md) | `AttributeColumnTest`, `WritePathEquivalenceTest` |
+| [answers/import_counts_skipped_rows](bugs/import-counts-skipped-rows.md) | `VersionedImportTest` |
+| [answers/import_integers_accept_separator](bugs/import-integers-accept-separator.md) | `AttributeColumnTest` |
+| [answers/java_batch_exceeds_proxy_limit](bugs/java-batch-exceeds-proxy-limit.md) | `RequestBatcherTest` |
+| [answers/jvm_warning_corrupts_export](bugs/jvm-warning-corrupts-export.md) | `LauncherTest` |
+| [answers/n17_restore_repeats_timestamps](bugs/n17-restore-repeats-timestamps.md), in part | `RestoredHistoryTest`, `ClockFailoverTest` |
+| [answers/n18_min_ts_of_undone_write](bugs/n18-min-ts-of-undone-write.md) | `RestoredHistoryTest`, `TidemarkClientTest` |
+| [answers/n21_cursor_outlives_restart](bugs/n21-cursor-outlives-restart.md), in part | `ClockFailoverTest`, `UptimeClockTest` |
+| [answers/own_deadline_missing_from_error](bugs/own-deadline-missing-from-error.md) | `TidemarkClientTest` |
+| [answers/python_iterator_ends_after_error](bugs/python-iterator-ends-after-error.md) | `test_transport.py` |
+| [answers/typos_embed_uncorrected_word](bugs/typos-embed-uncorrected-word.md) | `TextMatchingTest` |
+| [answers/typos_ignore_minor_variant](bugs/typos-ignore-minor-variant.md) | `TextMatchingTest` |
+| [backup/n27_lost_segment_stops_erasure](bugs/n27-lost-segment-stops-erasure.md), in part | `StoreFaultSimulationTest` |
+| [backup/n2_reindexed_rows_not_repaired](bugs/n2-reindexed-rows-not-repaired.md), in part | `StoreFaultSimulationTest` |
+| [backup/n34_lost_object_fails_every_backup](bugs/n34-lost-object-fails-every-backup.md) | `BackupCopierTest` |
+| [backup/n5_hard_link_shares_damage](bugs/n5-hard-link-shares-damage.md) | `LocalObjectStoreTest` |
+| [backup/n79_unreadable_checkpoint_blocks_indexer](bugs/n79-unreadable-checkpoint-blocks-indexer.md) | `StoreOwnershipTest` |
+| [backup/overlapping_backup_overwrites_intact_copy](bugs/overlapping-backup-overwrites-intact-copy.md) | `BackupCopierTest`, `S3ObjectStoreTest` |
+| [backup/purge_misses_partition_after_upgrade](bugs/purge-misses-partition-after-upgrade.md) | `ErasuresTest` |
+| [backup/recover_breaks_repeated_put](bugs/recover-breaks-repeated-put.md) | `CatalogTest` |
+| [backup/recover_loads_into_store_copy](bugs/recover-loads-into-store-copy.md) | `BulkLoadTest`, `LiveStoreCheckTest` |
+| [backup/recover_needs_thread_per_collection](bugs/recover-needs-thread-per-collection.md) | `BackupTest` |
+| [backup/repeated_recover_discards_writes](bugs/repeated-recover-discards-writes.md) | `RecoveryPublicationTest` |
+| [backup/salvage_discards_acknowledged_write](bugs/salvage-discards-acknowledged-write.md) | `RecoveryPublicationTest`, `PublicationsTest` |
+| [backup/unreadable_object_stops_recover](bugs/unreadable-object-stops-recover.md) | `BackupTest` |
+| [clients/delete_continues_in_replacement](bugs/delete-continues-in-replacement.md) | `CommandIdentityTest` |
+| [clients/dev_stop_leaves_writes_unanswered](bugs/dev-stop-leaves-writes-unanswered.md) | `DevCommandTest` |
+| [clients/held_creation_undoes_drop](bugs/held-creation-undoes-drop.md) | `TidemarkClientTest` |
+| [clients/import_patches_overwrite_higher_version](bugs/import-patches-overwrite-higher-version.md) | `VersionedImportTest` |
+| [clients/java_nan_attribute_becomes_string](bugs/java-nan-attribute-becomes-string.md) | `RequestValuesTest` |
+| [clients/java_parallel_hit_stream_loses_rank_order](bugs/java-parallel-hit-stream-loses-rank-order.md) | `TidemarkClientTest` |
+| [clients/missing_locale_corrupts_delete_filter](bugs/missing-locale-corrupts-delete-filter.md) | `LauncherTest`, `CommandOutcomeTest` |
+| [clients/n11_import_unit_skips_later_writes](bugs/n11-import-unit-skips-later-writes.md) | `ClientCommandsTest` |
+| [clients/n6_delayed_http_request_undoes_later_ones](bugs/n6-delayed-http-request-undoes-later-ones.md), in part | `DelayGuardTest`, `LateRequestTest` |
+| [clients/proxy_json_response_is_success](bugs/proxy-json-response-is-success.md) | `TidemarkClientTest`, `test_transport.py` |
+| [clients/python_fork_inherits_held_lock](bugs/python-fork-inherits-held-lock.md) | `test_transport.py` |
+| [clients/python_interrupted_write_undoes_later_write](bugs/python-interrupted-write-undoes-later-write.md) | `test_transport.py` |
+| [clients/search_exclusion_prints_help](bugs/search-exclusion-prints-help.md) | `CommandOutcomeTest` |
+| [deploy/backup_uses_store_endpoint](bugs/backup-uses-store-endpoint.md) | `S3ConnectionTest` |
+| [deploy/monitor_connections_fail_liveness](bugs/monitor-connections-fail-liveness.md) | `MonitorServerTest` |
+| [deploy/ready_before_log_shards_open](bugs/ready-before-log-shards-open.md) | `NodeHealthTest`, `FullDiskRecoveryTest` |
+| [deploy/reused_ip_address_loses_write](bugs/reused-ip-address-loses-write.md) | `RecipientCheckTest` |
+| [deploy/swapped_ip_addresses_never_resolved](bugs/swapped-ip-addresses-never-resolved.md) | `RecipientCheckTest` |
+| [deploy/websocket_key_headers_break_framing](bugs/websocket-key-headers-break-framing.md) | `RequestFramingTest` |
+| [history/controller_outage_stops_reader](bugs/controller-outage-stops-reader.md) | `ControllerCallsTest` |
+| [history/stalled_listing_fails_backup](bugs/stalled-listing-fails-backup.md) | `S3BodyRetryTest` |
+| [leads/backup_omits_renamed_collection](bugs/backup-omits-renamed-collection.md) | `PublicationTest` |
+| [leads/backup_succeeds_after_unmount](bugs/backup-succeeds-after-unmount.md) | `BackupCopierTest` |
+| [leads/drop_advice_fails_across_reindex](bugs/drop-advice-fails-across-reindex.md) | `PublicationsTest` |
+| [leads/duplicate_stops_original_after_restart](bugs/duplicate-stops-original-after-restart.md) | `NodeRegistryTest` |
+| [leads/purge_misses_killed_recover](bugs/purge-misses-killed-recover.md) | `ErasuresTest` |
+| [leads/purge_misses_paused_duplicate](bugs/purge-misses-paused-duplicate.md) | `ErasuresTest` |
+| [leads/refused_command_undoes_later_one](bugs/refused-command-undoes-later-one.md) | `TimingSimulationTest`, `AbandonedCommandTest`, `LateRequestTest` |
+| [leads/reindex_never_switches_on_slow_disk](bugs/reindex-never-switches-on-slow-disk.md) | `ReindexStepTest`, `ReindexInputTest` |
+| [leads/replace_misses_reindexed_source](bugs/replace-misses-reindexed-source.md) | `CollectionReplacementTest` |
+| [leads/replacements_starve_backup](bugs/replacements-starve-backup.md) | `BackupCopierTest`, `CatalogHistoryTest` |
+| [leads/salvage_applies_void_delete](bugs/salvage-applies-void-delete.md) | `RecoveredRowTest`, `SalvageTest` |
+| [leads/salvage_range_misses_copied_rows](bugs/salvage-range-misses-copied-rows.md) | `BackupTest` |
+| [leads/short_runs_never_pass_retention](bugs/short-runs-never-pass-retention.md) | `TimestampSkipTest`, `TimingSimulationTest` |
+| [leads/verify_all_skips_older_backups](bugs/verify-all-skips-older-backups.md) | `BackupCopierTest` |
+| [limits/batched_synonyms_block_broker](bugs/batched-synonyms-block-broker.md) | `QueryParserCostTest` |
+| [limits/boost_on_arrays_blocks_broker](bugs/boost-on-arrays-blocks-broker.md) | `RerankingThreadTest` |
+| [limits/error_prints_control_characters](bugs/error-prints-control-characters.md) | `CommandOutcomeTest` |
+| [limits/hidden_names_multiply_memory_share](bugs/hidden-names-multiply-memory-share.md) | `ShareNamesTest` |
+| [limits/long_compound_blocks_query_parser](bugs/long-compound-blocks-query-parser.md) | `QueryParserCostTest`, `LargeRequestParserTest` |
+| [limits/parsed_boosts_exhaust_broker](bugs/parsed-boosts-exhaust-broker.md) | `ParsedRequestSizesTest` |
+| [limits/string_sort_ignores_timeout](bugs/string-sort-ignores-timeout.md) | `LongSearchTest` |
+| [limits/typo_candidates_exhaust_readers](bugs/typo-candidates-exhaust-readers.md) | `SpellingSearchTest`, `ResultMergerTest` |
+| [limits/typo_vocabulary_exhausts_readers](bugs/typo-vocabulary-exhausts-readers.md) | `SpellingSearchTest` |
+| [log/accepted_shard_count_exhausts_heap](bugs/accepted-shard-count-exhausts-heap.md) | `EntryReaderTest`, `LogShardCapacityTest` |
+| [log/comma_in_data_directory](bugs/comma-in-data-directory.md) | `DirectoryNameTest` |
+| [log/dev_timestamps_lag_after_suspend](bugs/dev-timestamps-lag-after-suspend.md) | `ClockFailoverTest` |
+| [log/failed_fsync_is_acknowledged](bugs/failed-fsync-is-acknowledged.md) | `FailedFsyncTest`, `FailedSourceSyncTest` |
+| [log/failed_fsync_loses_replicated_log](bugs/failed-fsync-loses-replicated-log.md) | `FailedFsyncTest`, `LogCompletenessTest` |
+| [log/full_disk_stops_process](bugs/full-disk-stops-process.md) | `FullDiskRecoveryTest` |
+| [log/n3_dev_controller_damage_loses_writes](bugs/n3-dev-controller-damage-loses-writes.md) | `LogCompletenessTest` |
+| [log/n7_exclude_member_overwrites_last_copy](bugs/n7-exclude-member-overwrites-last-copy.md) | `LogCompletenessTest` |
+| [log/replaced_sole_member_discards_log](bugs/replaced-sole-member-discards-log.md) | `LogCompletenessTest` |
+| [log/sole_member_replacement_stops_writes](bugs/sole-member-replacement-stops-writes.md) | `GroupCoordinatorTest` |
+| [reader/field_weight_exhausts_heap](bugs/field-weight-exhausts-heap.md) | `HeadHeapTest` |
+| [reader/long_query_exhausts_heap](bugs/long-query-exhausts-heap.md) | `LongQueryTest` |
+| [reader/long_search_blocks_reader](bugs/long-search-blocks-reader.md) | `LongSearchTest` |
+| [reader/search_fields_stops_partitions](bugs/search-fields-stops-partitions.md) | `FieldViewLifetimeTest` |
+| [reindex/drop_acknowledged_across_reindex](bugs/drop-acknowledged-across-reindex.md) | `CollectionDropTest` |
+| [reindex/reindex_repeats_large_round](bugs/reindex-repeats-large-round.md) | `ReindexStepTest` |
+| [reindex/reindex_steps_share_fence](bugs/reindex-steps-share-fence.md) | `PublicationsTest` |
+| [reindex/skip_expires_hidden_collection](bugs/skip-expires-hidden-collection.md) | `TimestampSkipTest`, `TimingSimulationTest`, `CheckpointHoldTest` |
+| [reports/boost_lowers_negative_score](bugs/boost-lowers-negative-score.md) | `RelevanceOptionsTest` |
+| [reports/delete_filter_overflow_bound](bugs/delete-filter-overflow-bound.md) | `CommandOutcomeTest` |
+| [reports/import_fails_across_reindex](bugs/import-fails-across-reindex.md) | `PublicationsTest`, `CommandIdentityTest`, `CollectionReplacementTest` |
+| [reports/search_json_adds_text](bugs/search-json-adds-text.md) | `CommandOutcomeTest` |
+| [reports/synonym_apostrophe_refused](bugs/synonym-apostrophe-refused.md) | `TextMatchingTest` |
+| [reports/typo_edit_limit_on_stem](bugs/typo-edit-limit-on-stem.md) | `SimilarWordsTest` |
+| [reports/typo_prefix_tests_stem](bugs/typo-prefix-tests-stem.md) | `TextMatchingTest` |
+| [runbooks/added_partitions_have_no_lag_metric](bugs/added-partitions-have-no-lag-metric.md) | `HttpApiTest` |
+| [runbooks/keep_deletes_backups_after_clock_skip](bugs/keep-deletes-backups-after-clock-skip.md) | `BackupCopierTest` |
+| [runbooks/keep_leaves_partial_copies](bugs/keep-leaves-partial-copies.md) | `BackupCopierTest` |
+| [runbooks/previous_release_corrupts_data](bugs/previous-release-corrupts-data.md) | `DataDirectoryTest`, `SchemaVersionTest` |
+| [runbooks/previous_release_node_joins](bugs/previous-release-node-joins.md) | `SchemaVersionTest`, `RpcNamespaceTest`, `LoadReleaseTest` |
+| [runbooks/restart_forgets_dead_node](bugs/restart-forgets-dead-node.md) | `ControllerMemberTest` |
+| [runbooks/swapped_disks_delete_last_copy](bugs/swapped-disks-delete-last-copy.md) | `UnusedCachesTest` |
+| [runbooks/wait_healthy_ignores_low_reader_disk](bugs/wait-healthy-ignores-low-reader-disk.md) | `ClusterHealthTest`, `NodeHealthTest` |
+| [search/collapsed_sort_refuses_unaffected_page](bugs/collapsed-sort-refuses-unaffected-page.md) | `RelevanceOptionsTest` |
+| [search/collapsed_vector_list_omits_values](bugs/collapsed-vector-list-omits-values.md) | `VectorLaneTest` |
+| [search/listing_needs_vector_lane](bugs/listing-needs-vector-lane.md) | `VectorLaneTest` |
+| [search/vector_highlights_ignore_rarity](bugs/vector-highlights-ignore-rarity.md) | `TextMatchingTest` |
+
+## Fixed in 0.7.0: later finds
+
+Many of these are faults of the fixes above, and were never released.
+
+| Bug | Tests |
+|---|---|
+| [cache_cleanup_uploads_purged_objects](bugs/cache-cleanup-uploads-purged-objects.md) | `UnusedCachesTest` |
+| [closed_segment_views_exhaust_heap](bugs/closed-segment-views-exhaust-heap.md) | `FieldViewLifetimeTest` |
+| [closed_tls_connection_starts_write](bugs/closed-tls-connection-starts-write.md) | `TlsCloseTest` |
+| [cut_off_broker_stalls_import](bugs/cut-off-broker-stalls-import.md) | `TidemarkClientTest`, `test_transport.py` |
+| [damaged_gzip_corrupts_documents](bugs/damaged-gzip-corrupts-documents.md) | `DamagedGzipTest` |
+| [deleted_lock_file_stops_flushes](bugs/deleted-lock-file-stops-flushes.md) | `ProcessExitTest` |
+| [erasure_rewrites_dropped_rows_in_loop](bugs/erasure-rewrites-dropped-rows-in-loop.md) | `StoreFaultSimulationTest`, `CatalogHistoryTest` |
+| [half_closed_batch_refuses_write](bugs/half-closed-batch-refuses-write.md) | `LateRequestTest` |
+| [held_heartbeat_publishes_ended_load](bugs/held-heartbeat-publishes-ended-load.md) | `BulkLoadsTest`, `RecoveryPublicationTest` |
+| [import_advice_keeps_misread_rows](bugs/import-advice-keeps-misread-rows.md), in part | `ClientCommandsTest` |
+| [keep_deletes_backup_of_reindexed_collection](bugs/keep-deletes-backup-of-reindexed-collection.md) | `BackupCopierTest` |
+| [parsed_phrases_exhaust_broker](bugs/parsed-phrases-exhaust-broker.md) | `ParsedRequestSizesTest` |
+| [pipelined_write_ignores_pause](bugs/pipelined-write-ignores-pause.md) | `PipelinedChangeTest` |
+| [proxy_error_keeps_broker_in_rotation](bugs/proxy-error-keeps-broker-in-rotation.md) | `TidemarkClientTest`, `test_transport.py` |
+| [purge_at_reindex_switch_never_completes](bugs/purge-at-reindex-switch-never-completes.md) | `ErasuresTest` |
+| [purge_misses_drop_during_damage](bugs/purge-misses-drop-during-damage.md) | `CatalogHistoryTest` |
+| [purge_misses_original_of_renamed_reindex](bugs/purge-misses-original-of-renamed-reindex.md) | `ErasuresTest` |
+| [purge_never_completes_across_reindex](bugs/purge-at-reindex-switch-never-completes.md) | `ErasuresTest` |
+| [python_unsent_write_blocks_ids](bugs/python-unsent-write-blocks-ids.md) | `test_transport.py` |
+| [recover_accepts_abandoned_timestamp](bugs/recover-accepts-abandoned-timestamp.md) | `RecoverySourceTest` |
+| [recover_refuses_collection_published_during_pause](bugs/recover-refuses-collection-published-during-pause.md), in part | `IndexerTest` |
+| [refused_shard_count_commits](bugs/refused-shard-count-commits.md) | `ControllerMemberTest`, `ReindexStepTest`, `LoadRoutesTest` |
+| [reindex_publishes_lost_segment](bugs/reindex-publishes-lost-segment.md) | `BulkLoadsTest` |
+| [repair_misses_renamed_collection](bugs/repair-misses-renamed-collection.md) | `PublicationTest` |
+| [restored_copy_loses_replaced_collection](bugs/restored-copy-loses-replaced-collection.md) | `DamageHoldTest` |
+| [resumed_dev_corrupts_new_cluster](bugs/resumed-dev-corrupts-new-cluster.md) | `ReplacedDirectoryTest` |
+| [reverted_machine_proves_old_disk](bugs/reverted-machine-proves-old-disk.md) | `RecoveryTest` |
+| [routes_multiply_memory_share](bugs/routes-multiply-memory-share.md) | `KeyShareTest` |
+| [salvage_omits_unflushed_patch](bugs/salvage-applies-void-delete.md) | `RecoveredRowTest`, `SalvageTest` |
+| [small_integers_drop_concurrent_patch](bugs/small-integers-drop-concurrent-patch.md) | `PatchGuardTest` |
+| [store_checkpoint_omits_renamed_collection](bugs/repair-misses-renamed-collection.md) | `PublicationTest` |
+| [superseded_process_renews_restart_proof](bugs/superseded-process-renews-restart-proof.md) | `RecoveryTest` |
+| [unknown_writes_bypass_credits](bugs/unknown-writes-bypass-credits.md) | `UnknownWriteCreditsTest`, `WriteCreditsTest` |
+| [unknown_writes_delay_failover](bugs/unknown-writes-delay-failover.md) | `LogWriterTest`, `UnknownWriteCreditsTest` |
+| [version_unit_advice_follows_writes](bugs/version-unit-advice-follows-writes.md), in part | `CommandOutcomeTest` |
+| [import_restores_removed_attribute](bugs/import-restores-removed-attribute.md) | `VersionedImportTest` |
+| [import_splits_grouped_number](bugs/import-splits-grouped-number.md) | `AttributeColumnTest` |
+| [blocked_key_file_stops_searches](bugs/blocked-key-file-stops-searches.md) | `SecureClusterTest` |
+| [blocked_log_prevents_halt](bugs/blocked-log-prevents-halt.md) | `ProcessExitTest` |
+| [periodic_task_ends_silently](bugs/periodic-task-ends-silently.md) | `PeriodicTasksTest` |
+| [signal_stops_node_silently](bugs/signal-stops-node-silently.md) | `ProcessExitTest`, `NodeExitTest` |
+| [Console V1](bugs/console-v1-data-outlives-key.md) | `keys.test.js` |
+| [Console V2](bugs/console-v2-unchecked-field-returns.md) | `console.test.js` |
+| [Console V3](bugs/console-v3-values-differ.md) | `console.test.js` |
+| [Console V4](bugs/console-v4-slider-before-reindex.md) | `console.test.js` |
+| [Console V5](bugs/console-v5-collection-after-snapshot.md) | `console.test.js` |
+| [Console V6](bugs/console-v6-snippet-hides-match.md) | `console.test.js` |
+| [Console V7](bugs/console-v7-long-field-name.md) | `console.test.js` |
+| [Console V8](bugs/console-v8-import-command-paths.md) | `keys.test.js` |
+| [Console V9](bugs/console-v9-focus-lost.md) | `console.test.js` |
+
+Leads with a result: [the log](log-leads.md), [backups](bugs/backup-leads.md), [repair](bugs/leads-of-repair-and-garbage-collection.md), [`recover`](bugs/store-leads.md).
+
+## Fixed earlier: bugs with a script
 
 The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59.
 
@@ -143,7 +326,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [search/thai_phrase_across_words](bugs/thai-phrase-across-words.md) | `SearchSemanticsTest` |
 | [search/ubiquitous_term_loses_hits](bugs/ubiquitous-term-loses-hits.md) | `DecodeKernelsTest`, `ExtremeWeightTest` |
 
-## Fixed: new finds
+## Fixed earlier: new finds
 
 | Bug | Tests |
 |---|---|
@@ -295,7 +478,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [waiting_filters_refuse_other_collections](bugs/waiting-filters-refuse-other-collections.md) | `StalledClientTest` |
 | [waiting_results_hold_permit](bugs/waiting-results-hold-permit.md) | `WaitingSearchPermitTest` |
 
-## Fixed: others
+## Fixed earlier: others
 
 | Bug | Journal |
 |---|---|

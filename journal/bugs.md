@@ -15,6 +15,8 @@ and D numbers are disagreements between documents.
 | `n19_vector_pages_omit_documents` | `VectorSearchTest` | [entry](bugs/n19-vector-pages-omit-documents.md) |
 | `n21_cursor_outlives_restart`, the rest: an outage with a reboot | `ClockFailoverTest` | [entry](bugs/n21-cursor-outlives-restart.md) |
 | `n32_restart_beside_lost_member_stops_writes`, [`n55_restart_during_replacement_waits_for_silent_node`](bugs/n55-restart-during-replacement-waits-for-silent-node.md) and [`replacement_stalls_after_restart`](bugs/replacement-stalls-after-restart.md); a fix lost data and was removed | `RestartBesideLostMemberTest` | [entry](bugs/n32-restart-beside-lost-member-stops-writes.md) |
+| `import_advice_keeps_misread_rows`, the rest: a pipe; also [`version_unit_advice_follows_writes`](bugs/version-unit-advice-follows-writes.md) | `ClientCommandsTest` | [entry](bugs/import-advice-keeps-misread-rows.md) |
+| `recover_refuses_collection_published_during_pause`, the rest: a backlog | `CheckpointWriterTest` | [entry](bugs/recover-refuses-collection-published-during-pause.md) |
 | `n56_failover_on_slow_disks` | `StorageSyncTest` | [entry](bugs/n56-failover-on-slow-disks.md) |
 | K35, and the rest of `n27_lost_segment_stops_erasure`: a lost segment delays erasure | `DamageRecordsTest` | [entry](bugs/k35-lost-segment-delays-erasure.md) |
 | K23, the rest: an earlier release's segment that is lost before its rewrite; no fix is possible | `LostSegmentTest` | [entry](bugs/lost-segment-refuses-later-collections.md) |

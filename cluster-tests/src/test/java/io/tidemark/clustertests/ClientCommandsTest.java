@@ -223,6 +223,48 @@ class ClientCommandsTest {
         assertThat(directory.resolve("zip.ndjson")).content().contains("\"01234\"");
     }
 
+    @Test
+    @ExpectedFailure(bug = "import_advice_keeps_misread_rows", message = "the first row of the pipe")
+    void versionedImportOfAPipeThatAdvisesAnOptionStoresNoMisreadRow() throws Exception {
+        String header = "id,text,zip,revision\n";
+        String validRows = IntStream.range(0, 100)
+                .mapToObj(index -> "t-" + index + ",refund,01234,1\n")
+                .collect(Collectors.joining());
+        Path rows = Files.writeString(directory.resolve("piped.csv"), header + validRows + "b,refund,K1A 0B1,1\n");
+        Path pipe = directory.resolve("pipe.csv");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        Process writer = new ProcessBuilder("cp", rows.toString(), pipe.toString()).start();
+        try {
+            CommandResult first = runCommand(
+                    "import",
+                    "--collection=piped",
+                    "--version-column=revision",
+                    "--attribute=zip:integer",
+                    "--batch-size=1",
+                    pipe.toString());
+            assertThat(first.errors()).contains("zip:string");
+        } finally {
+            writer.destroy();
+        }
+        runCommand(
+                        "import",
+                        "--collection=piped",
+                        "--version-column=revision",
+                        "--attribute=zip:string",
+                        rows.toString())
+                .requireSuccess();
+
+        Path exported = directory.resolve("piped.ndjson");
+        runCommand("export", "--collection=piped", exported.toString()).requireSuccess();
+        assertThat(Files.readAllLines(exported))
+                .filteredOn(line -> line.contains("\"t-0\""))
+                .singleElement()
+                .asString()
+                .as("the first row of the pipe")
+                .contains("\"01234\"");
+    }
+
     /** That release reads an absent {@code text} as empty, and sends this request. */
     @Test
     @ExpectedFailure(bug = "previous_release_exports_empty_texts", message = "the response to release 0.5.0")

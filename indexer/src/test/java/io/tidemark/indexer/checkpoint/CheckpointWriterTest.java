@@ -14,6 +14,7 @@ import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.node.Settings;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.FakeController;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -140,6 +141,25 @@ class CheckpointWriterTest {
                         .getSegmentsCount())
                 .isEqualTo(1);
         assertThat(damagedKeys).containsExactly(newestKey);
+    }
+
+    /** Partition 1 has a backlog, so no later checkpoint has the published collection's writes. */
+    @Test
+    @ExpectedFailure(bug = "recover_refuses_collection_published_during_pause", message = "the remaining checkpoints")
+    void keepsACheckpointFromBeforeAPublicationThatIsNotFlushed() throws IOException {
+        List<String> earlierKeys = Checkpoints.listKeys(cluster.store);
+        var _ = cluster.controller.createCollection("source", 2);
+        var _ = cluster.controller.publishCollection("source", "tickets");
+        for (int minute = 0; minute < 30; minute++) {
+            cluster.controller.commitCut(TimeUnit.MINUTES.toMicros(1), true);
+            flushPartition(0, "segment" + minute);
+            writer.updateCheckpoint();
+            cluster.store.deleteObjects(writer.selectExpiredCheckpoints(Checkpoints.listKeys(cluster.store)));
+        }
+
+        assertThat(Checkpoints.listKeys(cluster.store))
+                .as("the remaining checkpoints")
+                .containsAll(earlierKeys);
     }
 
     /** A copy begins at each step, and ends after {@code log_retention} less two minutes. */

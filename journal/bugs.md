@@ -17,6 +17,8 @@ and D numbers are disagreements between documents.
 | `n32_restart_beside_lost_member_stops_writes`, [`n55_restart_during_replacement_waits_for_silent_node`](bugs/n55-restart-during-replacement-waits-for-silent-node.md) and [`replacement_stalls_after_restart`](bugs/replacement-stalls-after-restart.md); a fix lost data and was removed | `RestartBesideLostMemberTest` | [entry](bugs/n32-restart-beside-lost-member-stops-writes.md) |
 | `import_advice_keeps_misread_rows`, the rest: a pipe; also [`version_unit_advice_follows_writes`](bugs/version-unit-advice-follows-writes.md) | `ClientCommandsTest` | [entry](bugs/import-advice-keeps-misread-rows.md) |
 | `recover_refuses_collection_published_during_pause`, the rest: a backlog | `CheckpointWriterTest` | [entry](bugs/recover-refuses-collection-published-during-pause.md) |
+| `closed_pipeline_starts_write` and `reused_probe_starts_write` | `PipelinedChangeTest` | [entry](bugs/closed-pipeline-starts-write.md) |
+| `resumed_import_restores_removed_attribute` | `VersionedImportTest` | [entry](bugs/resumed-import-restores-removed-attribute.md) |
 | `n56_failover_on_slow_disks` | `StorageSyncTest` | [entry](bugs/n56-failover-on-slow-disks.md) |
 | K35, and the rest of `n27_lost_segment_stops_erasure`: a lost segment delays erasure | `DamageRecordsTest` | [entry](bugs/k35-lost-segment-delays-erasure.md) |
 | K23, the rest: an earlier release's segment that is lost before its rewrite; no fix is possible | `LostSegmentTest` | [entry](bugs/lost-segment-refuses-later-collections.md) |
@@ -193,6 +195,7 @@ Many of these are faults of the fixes above, and were never released.
 | [repair_misses_renamed_collection](bugs/repair-misses-renamed-collection.md) | `PublicationTest` |
 | [restored_copy_loses_replaced_collection](bugs/restored-copy-loses-replaced-collection.md) | `DamageHoldTest` |
 | [resumed_dev_corrupts_new_cluster](bugs/resumed-dev-corrupts-new-cluster.md) | `ReplacedDirectoryTest` |
+| [restored_copy_loses_recreated_collection and restored_copy_loses_first_dropped_collection](bugs/restored-copy-loses-recreated-collection.md) | `StoreFaultSimulationTest` |
 | [reverted_machine_proves_old_disk](bugs/reverted-machine-proves-old-disk.md) | `RecoveryTest` |
 | [routes_multiply_memory_share](bugs/routes-multiply-memory-share.md) | `KeyShareTest` |
 | [salvage_omits_unflushed_patch](bugs/salvage-applies-void-delete.md) | `RecoveredRowTest`, `SalvageTest` |

@@ -39,7 +39,6 @@ unless marked "seen". [bugs.md](bugs.md) links the leads that have a result.
 - A purge does not wait for a stopped node that was drained and then undrained. A block-level clone of a disk ends the record of its stopped original.
 - A node that is paused in one upload of `LastCopies` for a whole purge, and then killed, leaves that object until the next erasure.
 - A split erasure can keep a dropped collection's deleted rows until a pin ends, if damage coincided with the drop.
-- A restored copy of the store does not keep a collection that was dropped since, unless a damaged one has its name.
 - `LiveStoreCheck`'s stopwatch runs on after a load without a proof, so a later load of that process can fail at once.
 - Not tried: upgrades with pins and cursors or large partitions, backups of 0.3.0 to 0.5.0, a moved or rolled-back store under load, loads with several workers.
 

@@ -6,10 +6,10 @@ The fix of [N27](n27-lost-segment-stops-erasure.md) had caused it.
 
 **Cause.** `DamageHold` followed a damaged collection's id and the sources of its reindex, but not the earlier collections of its name.
 
-**Fix.** Of an earlier checkpoint, it also holds the collections that had the damaged one's current or previous name. Orphans stay in all partitions if a damaged
-collection was published or had a predecessor, as in 0.6.0. I rejected selecting them by the checkpoints, because an operator may restore the checkpoint last.
+**Fix.** Of an earlier checkpoint, it also holds the collections that had the damaged one's current or previous name. Orphans
+[stay in all partitions](restored-copy-loses-recreated-collection.md), as in 0.6.0. I rejected selecting them by the checkpoints, because an operator may restore the checkpoint last.
 The tester also saw in the code that a replay needs the reindex sources of all collections in its partition, so those are held too.
 
-**Cost.** While such a collection is damaged, no orphan is deleted. The replaced objects of other collections still are.
+**Cost.** While a collection is damaged, no orphan is deleted. The replaced objects of other collections still are.
 
 **Tests.** `DamageHoldTest`. `StoreFaultSimulationTest` now also requires the objects of predecessors and of reindex sources to stay.

@@ -183,6 +183,23 @@ class StoreFaultSimulationTest {
         assertThat(store.objects.keySet()).doesNotContainAnyElementsOf(ObjectKeys.listKeys(List.of(replaced)));
     }
 
+    /** The orphans stand for a restored copy of a collection that the catalog no longer has. */
+    @Test
+    void aLostSegmentHoldsTheOrphansOfEveryPartition() throws IOException {
+        startCluster(1);
+        writeRecordsThatLeaveTheLog();
+        store.objects.remove(controller.getManifest(0).getSegments(0).getName() + ".rows");
+        restartIndexer(true);
+        repairAllDamage();
+        List<String> orphanKeys = List.of("a0-p0-9.rows", "a0-p1-9.rows", "a0-p99-9.rows");
+        orphanKeys.forEach(key -> store.objects.put(key, new byte[1]));
+
+        restartIndexer(true);
+        runTicks(10);
+
+        assertThat(store.objects.keySet()).containsAll(orphanKeys);
+    }
+
     @Test
     @ExpectedFailure(
             bug = "0.6-backup/n1_rollback_during_garbage_collection",

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -66,6 +67,32 @@ class PipelinedChangeTest extends HttpServerFixture {
 
         Thread.sleep(DRAIN_DURATION);
         assertThat(changeCount).hasValue(0);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "closed_pipeline_starts_write", message = "the started changes", intermittent = true)
+    void aCloseBehindLaterRequestsIsDetectedAfterASlowSearch() throws Exception {
+        Socket socket = sendText(SEARCH + CHANGE + SEARCH.repeat(1_500));
+        searchStart.await();
+        socket.close();
+        endSearch();
+
+        Thread.sleep(DRAIN_DURATION);
+        assertThat(changeCount).as("the started changes").hasValue(0);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "reused_probe_starts_write", message = "the started changes", intermittent = true)
+    void aCloseAfterAProbeIsDetected() throws Exception {
+        Socket socket = sendText(CHANGE + SEARCH + CHANGE);
+        socket.shutdownOutput();
+        searchStart.await();
+        readResponse(socket);
+        socket.close();
+        endSearch();
+
+        Thread.sleep(DRAIN_DURATION);
+        assertThat(changeCount).as("the started changes").hasValue(1);
     }
 
     /** Reads through the brace that ends the body. */

@@ -11,6 +11,7 @@ import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.VersionUnit;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Instant;
@@ -286,6 +287,20 @@ class VersionedImportTest {
             importWithConcurrentWrite(document, writeCount, voidRemoval, removal);
             assertThat(collection.listDocuments().getFirst().attributes()).isEqualTo(expected);
         }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "resumed_import_restores_removed_attribute", message = "the attributes after the repetition")
+    void repeatedImportKeepsARemovalOfALaterPartsAttribute() {
+        Document document = createDocument(900, "x");
+        interruptImport(document, 1);
+        collection.commitWrite(WriteRequest.ofPatches(List.of(new Patch("a", Map.of()).withRemoval("a899"))));
+
+        importDocument(document);
+
+        assertThat(collection.listDocuments().getFirst().attributes())
+                .as("the attributes after the repetition")
+                .doesNotContainKey("a899");
     }
 
     /** Commits {@code requests} after the first {@code writeCount} writes of the import. */

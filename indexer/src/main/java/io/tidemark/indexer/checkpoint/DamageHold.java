@@ -10,7 +10,6 @@ import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.indexer.store.ObjectKeys;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,10 +26,7 @@ import java.util.stream.Stream;
  * @param collectionsBySegment the live collections of each damaged segment
  * @param reindexSources those of all live collections in the damaged partitions, because a replay builds all of their loads again
  */
-public record DamageHold(
-        Map<DamagedSegment, List<Collection>> collectionsBySegment,
-        List<Collection> reindexSources,
-        int partitionCount) {
+public record DamageHold(Map<DamagedSegment, List<Collection>> collectionsBySegment, List<Collection> reindexSources) {
     public static DamageHold fromView(ClusterView view) {
         Map<DamagedSegment, List<Collection>> collectionsBySegment = new LinkedHashMap<>();
         DamagedSegment.listSegments(view)
@@ -45,29 +41,7 @@ public record DamageHold(
                 .flatMap(collection -> collection.getReindexSourcesList().stream())
                 .distinct()
                 .toList();
-        return new DamageHold(collectionsBySegment, reindexSources, partitionCount);
-    }
-
-    /**
-     * Returns the partitions whose orphans stay, because an operator may be restoring their checkpoint last. A restored copy
-     * may have only a collection's predecessor, whose partitions the catalog does not record.
-     */
-    public BitSet selectPartitions() {
-        BitSet partitions = new BitSet();
-        collectionsBySegment.forEach((segment, collections) -> {
-            partitions.set(segment.partition());
-            if (collections.stream().anyMatch(DamageHold::mayHavePredecessor)) {
-                partitions.set(0, partitionCount);
-            }
-            Stream.concat(collections.stream(), reindexSources.stream())
-                    .flatMapToInt(collection -> Arrays.stream(Partitioning.listPartitions(collection, partitionCount)))
-                    .forEach(partitions::set);
-        });
-        return partitions;
-    }
-
-    private static boolean mayHavePredecessor(Collection collection) {
-        return collection.getPublishedTs() != 0 || collection.getPredecessorDroppedTs() != 0;
+        return new DamageHold(collectionsBySegment, reindexSources);
     }
 
     /**

@@ -27,7 +27,6 @@ import io.tidemark.storage.PartialDeletionException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -251,14 +250,20 @@ public final class GarbageCollector {
         return hasPassInventory ? selector.get() : List.of();
     }
 
+    /**
+     * Keeps all orphans while damage is recorded. They may be a restored copy of the store, whose collections the catalog no
+     * longer has, and whose checkpoint an operator may be copying last.
+     */
     private void deleteOrphans() throws IOException {
         List<String> storedKeys = new ArrayList<>(store.listKeys(ObjectKeys.PREFIX));
         inventory.reportMissingObjects();
-        BitSet heldPartitions = DamageHold.fromView(controller.getView()).selectPartitions();
         // The view includes the edits of all finished tasks, which the state of the replying controller may lack.
         storedKeys.removeAll(listManifestKeys());
-        isScanPostponed = storedKeys.removeIf(key -> ObjectKeys.isInPartitions(key, heldPartitions));
-        nextPostponedScanNanos = System.nanoTime() + POSTPONED_SCAN_INTERVAL_NANOS;
+        isScanPostponed = isDamageRecorded() && !storedKeys.isEmpty();
+        if (isScanPostponed) {
+            nextPostponedScanNanos = System.nanoTime() + POSTPONED_SCAN_INTERVAL_NANOS;
+            return;
+        }
         Garbage garbage = awaitResult(controller.getGarbage(true));
         deleteObjects(
                 selectOrphans(storedKeys, garbage, key -> isTaskFinished(requestedScans, key)),

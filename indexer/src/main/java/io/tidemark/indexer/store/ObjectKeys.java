@@ -2,7 +2,6 @@ package io.tidemark.indexer.store;
 
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.SegmentFiles;
-import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -42,12 +41,6 @@ public final class ObjectKeys {
         return matcher.matches()
                 && Long.parseLong(matcher.group(1)) == attemptId
                 && Long.parseLong(matcher.group(3)) < endSequence;
-    }
-
-    /** Returns true if {@code key} is of a segment of one of {@code partitions}. */
-    public static boolean isInPartitions(String key, BitSet partitions) {
-        Matcher matcher = KEY.matcher(key);
-        return matcher.matches() && partitions.get(Integer.parseInt(matcher.group(2)));
     }
 
     public static String getSegmentName(String key) {

@@ -9,23 +9,10 @@ import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DamageHoldTest {
-    private static final int PARTITION_COUNT = 3;
-
-    @Test
-    void holdsTheOrphansOfAllPartitionsOnlyIfAPredecessorCanBeInThem() {
-        assertThat(createHold(createCollection(2, "products")).selectPartitions().stream())
-                .containsExactly(2);
-        assertThat(createHold(createCollection(2, "products").setPublishedTs(1)).selectPartitions().stream())
-                .containsExactly(0, 1, 2);
-        assertThat(createHold(createCollection(2, "products").setPredecessorDroppedTs(1)).selectPartitions().stream())
-                .containsExactly(0, 1, 2);
-    }
-
     @ParameterizedTest
     @CsvSource({"products, next", "archive, products"})
     void holdsThePredecessorOfALostCollection(String name, String sourceName) {
@@ -45,7 +32,7 @@ class DamageHoldTest {
         int partition = collection.getFirstPartition();
         DamagedSegment segment =
                 new DamagedSegment(partition, createSegment(partition), SegmentDamage.getDefaultInstance());
-        return new DamageHold(Map.of(segment, List.of(collection.build())), List.of(), PARTITION_COUNT);
+        return new DamageHold(Map.of(segment, List.of(collection.build())), List.of());
     }
 
     private static Collection.Builder createCollection(int partition, String name) {

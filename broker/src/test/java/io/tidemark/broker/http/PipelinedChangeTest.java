@@ -87,7 +87,9 @@ class PipelinedChangeTest extends HttpServerFixture {
         Socket socket = sendText(CHANGE + SEARCH + CHANGE);
         socket.shutdownOutput();
         searchStart.await();
-        readResponse(socket);
+        // A close with unread input would send a reset at once.
+        Thread.sleep(DRAIN_DURATION);
+        socket.getInputStream().skipNBytes(socket.getInputStream().available());
         socket.close();
         endSearch();
 

@@ -16,6 +16,8 @@ unless marked "seen". [bugs.md](bugs.md) links the leads that have a result.
 - `PauseDetector` never drains while pauses of 400 ms recur within 300 ms, and changes without a deadline are refused meanwhile.
 - A TLS `close_notify` behind unread pipelined input is not seen while TCP stays open.
 - `replace-member` ends its wait with an error if `commit_unknown` outlasts the client's attempts.
+- While the controllers have no leader, batches that have timed out never settle, so bulk writes can get `overloaded` instead of `unavailable`.
+- `LockedDirectories` normalizes `link/../x` without resolving the link, and then does not notice a lost lock.
 - Only read by a tester: failed fsyncs, `exclude-member`, readiness and `RecipientCheck`. No test has a real `EIO`.
 
 ## Readers and brokers
@@ -40,6 +42,12 @@ unless marked "seen". [bugs.md](bugs.md) links the leads that have a result.
 - A node that is paused in one upload of `LastCopies` for a whole purge, and then killed, leaves that object until the next erasure.
 - A split erasure can keep a dropped collection's deleted rows until a pin ends, if damage coincided with the drop.
 - `LiveStoreCheck`'s stopwatch runs on after a load without a proof, so a later load of that process can fail at once.
+- A purge that starts after a backup's pin and that backup could wait for each other under frequent replacements. Three attempts did not show it.
+- `Erasures.createTarget` can remove a later dropped id that a second pending erasure needs, while a flush from before the drop runs.
+- During damage, held checkpoints lose their objects in other partitions, so `recover --snapshot-ts` may fail although a later checkpoint is intact.
+- A tester judged `StoreFaultSimulationTest.listProtectedKeys` weaker than the promise. It repeats `DamageHold`'s rule instead of recovering a restored copy, and the
+  simulation never reuses a name or drops only one lost collection.
+- Only read by a tester: the latest changes of `BackupExpiry` and `LastCopies`.
 - Not tried: upgrades with pins and cursors or large partitions, backups of 0.3.0 to 0.5.0, a moved or rolled-back store under load, loads with several workers.
 
 ## Commands, clients and the console
@@ -47,6 +55,7 @@ unless marked "seen". [bugs.md](bugs.md) links the leads that have a result.
 - `bulk-load` reports no unknown outcome if the response to its publication is lost and no broker answers for a minute.
 - No response has `Cache-Control` (seen), so a caching proxy could serve an old collection or feed page.
 - A proxy that repeats a `DELETE` on another broker turns a committed drop into `collection_not_found`. Python takes a proxy's 102 or 103 for the final response.
+- The Java client takes a proxy's 502 to a `HEAD` for a healthy broker. Python tries an excluded broker every 5 s, possibly with a write.
 - `import` of 0.5.0 writes milliseconds into a collection of microseconds, and a feed consumer of 0.5.0 probably ignores conditions.
 - If a reindex switches between the upsert and the read of a large row without a version, `import` repeats the batch and overwrites later upserts.
 - An interrupted `delete --filter` cannot continue if it has removed the last document with one of its fields.

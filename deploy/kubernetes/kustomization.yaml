@@ -6,6 +6,10 @@ resources: [services.yaml, nodes.yaml, disruption-budgets.yaml, network-policy.y
 patches:
   - path: node-patch.yaml
     target: { kind: StatefulSet }
+  # A rolling update ignores the disruption budgets: it stops log-2 while log-0 is down, and all roles at once.
+  # An existing StatefulSet accepts the change only with the null, which a strategic merge patch would remove.
+  - patch: '[{"op": "add", "path": "/spec/updateStrategy", "value": {"type": "OnDelete", "rollingUpdate": null}}]'
+    target: { kind: StatefulSet }
 images:
   # Edit: the image that you built from deploy/Dockerfile.
   - { name: tidemark, newName: registry.example/tidemark, newTag: 0.7.0 }

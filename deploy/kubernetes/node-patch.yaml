@@ -6,8 +6,6 @@ spec:
   serviceName: nodes
   # No controller is ready before a majority runs.
   podManagementPolicy: Parallel
-  # Brokers raise a restarted node's share of the load gradually.
-  minReadySeconds: 30
   selector:
     matchLabels: { app.kubernetes.io/name: tidemark }
   template:

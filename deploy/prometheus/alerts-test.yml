@@ -36,6 +36,17 @@ tests:
       - { expr: ALERTS, eval_time: 80m, exp_samples: [] }
       - { expr: count(up), eval_time: 80m, exp_samples: [{ labels: "{}", value: 2 }] }
 
+  - name: Only the API port of a broker fires TidemarkBrokerDown
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tidemark-nodes", instance="log-0"}', values: 1x10 0x80 }
+      - { series: 'tidemark_node_ready{job="tidemark-nodes", instance="log-0"}', values: 1x10 }
+      - { series: 'up{job="tidemark-staging", instance="broker-0"}', values: 1x10 0x80 }
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="TidemarkBrokerDown"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{job="tidemark-staging"}', value: 1 }]
+
   - name: Each fault fires its alert
     interval: 1m
     input_series:

@@ -3,7 +3,8 @@ groups:
   - name: tidemark
     rules:
       - alert: TidemarkBrokerDown
-        expr: up{job=~"tidemark.*"} == 0
+        # Only a job that scrapes the nodes' monitor ports has tidemark_node_ready.
+        expr: up{job=~"tidemark.*"} == 0 unless on (job) last_over_time(tidemark_node_ready[1d])
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -158,6 +158,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Random faults on real machines](fault-testing.md)
 - [An independent history check of 0.6.0](history-check.md)
 - [Open leads of the testers](open-leads.md), and [the results of those in the log](log-leads.md)
+- [Contradictions between the documents of 0.6.0](document-contradictions.md)
 - [Fault runs of releases 0.1.0 to 0.4.0](fault-runs-before-0.5.0.md)
 - [Showing that the checks can fail](planted-bugs.md)
 - [Tests for the class of the ubiquitous-term bug](kernel-property-tests.md)

@@ -104,15 +104,16 @@ final class LocalView implements ClusterView {
         isIndexingPaused = update.getIsIndexingPaused();
         diskShortages = update.getDiskShortagesList();
         isControllerMemoryLow = update.getIsControllerMemoryLow();
+        Map<Integer, PartitionManifest> changedManifests = resolveManifests(update.getManifestsList());
         // A new partition's manifest precedes the count, which precedes the collections that use the partition.
         if (update.getAddedPartitionCount() > addedPartitionCount) {
-            update.getManifestsList().stream()
+            changedManifests.values().stream()
                     .filter(manifest -> manifest.getPartition() >= getPartitionCount())
-                    .forEach(this::updateManifest);
+                    .forEach(this::publishManifest);
             addedPartitionCount = update.getAddedPartitionCount();
         }
         updateCatalog(update);
-        update.getManifestsList().forEach(this::updateManifest);
+        changedManifests.values().forEach(this::publishManifest);
         if (update.getLogShardsCount() > 0) {
             logShards = update.getLogShardsList();
         }
@@ -160,22 +161,35 @@ final class LocalView implements ClusterView {
         }
     }
 
-    private void updateManifest(PartitionManifest difference) {
-        PartitionManifest previous =
-                manifests.getOrDefault(difference.getPartition(), PartitionManifest.getDefaultInstance());
-        Map<String, SegmentInfo> knownSegments = new HashMap<>();
-        previous.getSegmentsList().forEach(segment -> knownSegments.put(segment.getName(), segment));
-        PartitionManifest.Builder manifest = difference.toBuilder().clearSegments();
-        // A name identifies an immutable segment.
-        difference
-                .getSegmentsList()
-                .forEach(segment -> manifest.addSegments(knownSegments.getOrDefault(segment.getName(), segment)));
-        if (difference.getDamageCount() > 0) {
-            damagedPartitions.add(difference.getPartition());
+    /**
+     * Returns the last manifest of each changed partition. All changes of a cut have one timestamp, so the {@code load_ts} or
+     * {@code loss_ts} of an earlier manifest would claim the later changes too.
+     */
+    private Map<Integer, PartitionManifest> resolveManifests(List<PartitionManifest> differences) {
+        Map<Integer, PartitionManifest> resolved = new HashMap<>();
+        for (PartitionManifest difference : differences) {
+            int partition = difference.getPartition();
+            PartitionManifest previous = resolved.getOrDefault(
+                    partition, manifests.getOrDefault(partition, PartitionManifest.getDefaultInstance()));
+            Map<String, SegmentInfo> knownSegments = new HashMap<>();
+            previous.getSegmentsList().forEach(segment -> knownSegments.put(segment.getName(), segment));
+            PartitionManifest.Builder manifest = difference.toBuilder().clearSegments();
+            // A name identifies an immutable segment.
+            difference
+                    .getSegmentsList()
+                    .forEach(segment -> manifest.addSegments(knownSegments.getOrDefault(segment.getName(), segment)));
+            resolved.put(partition, manifest.build());
         }
-        manifests.put(difference.getPartition(), manifest.build());
-        if (difference.getDamageCount() == 0) {
-            damagedPartitions.remove(difference.getPartition());
+        return resolved;
+    }
+
+    private void publishManifest(PartitionManifest manifest) {
+        if (manifest.getDamageCount() > 0) {
+            damagedPartitions.add(manifest.getPartition());
+        }
+        manifests.put(manifest.getPartition(), manifest);
+        if (manifest.getDamageCount() == 0) {
+            damagedPartitions.remove(manifest.getPartition());
         }
     }
 

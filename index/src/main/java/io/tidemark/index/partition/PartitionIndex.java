@@ -89,7 +89,8 @@ public final class PartitionIndex implements AutoCloseable {
     /**
      * Applies whole write requests of this partition in commit order, skipping those at or below {@link
      * #getAppliedTs()}, then advances it to {@code throughTs}. An empty list is cheap. If sealing falls behind, the
-     * calling thread seals, which is the backpressure. After an exception, the call can be repeated.
+     * calling thread seals, which is the backpressure. After an {@link IOException}, the call can be repeated. After
+     * any other exception, replace this index.
      *
      * <p>A large request starts a {@link CollectionBacklog}, which holds back only its own collection.
      */

@@ -56,6 +56,9 @@ final class PartitionState {
     private @Nullable HeadSource activeHead;
     /** No head that starts below this timestamp may grow past it. */
     private long boundaryTs;
+    /** The {@code commit_ts} of the request that is being appended, or 0. It stays set after an exception. */
+    private long partialRequestTs;
+
     /** Keeps the compiler from removing the loads. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchedSum;
@@ -120,7 +123,7 @@ final class PartitionState {
      */
     synchronized int applyMutations(
             List<Mutation> mutations, int start, long throughTs, Set<Long> deferredCollectionIds) throws IOException {
-        checkOpen();
+        checkWritable();
         for (int index = start, end; index < mutations.size(); index = end) {
             end = findRequestEnd(mutations, index);
             long commitTs = mutations.get(index).commitTs();
@@ -140,9 +143,11 @@ final class PartitionState {
                 appliedTs = commitTs - 1;
                 return index;
             }
+            partialRequestTs = commitTs;
             for (int position = index; position < end; position += PREFETCH_KEY_COUNT) {
                 applyBatch(mutations.subList(position, Math.min(end, position + PREFETCH_KEY_COUNT)));
             }
+            partialRequestTs = 0;
         }
         appliedTs = Math.max(appliedTs, throughTs);
         return mutations.size();
@@ -310,7 +315,7 @@ final class PartitionState {
             List<Segment> opened,
             Set<String> removedNames,
             @Nullable CollectionBacklog backlog) {
-        checkOpen();
+        checkWritable();
         long throughTs = runs.stream().mapToLong(Segment::getThroughTs).reduce(flushedTs, Math::max);
         long installedTs = getInstalledTs();
         if (flushedTs > installedTs || backlog != null) {
@@ -348,6 +353,17 @@ final class PartitionState {
         SourceList previous = sources;
         sources = new SourceList(flushedTs, segments, runs, heads, options.unmapExecutor());
         previous.close();
+    }
+
+    /** A run with a part of a request would advance the applied timestamp past it, and be restored after a restart. */
+    private void checkWritable() {
+        checkOpen();
+        if (partialRequestTs != 0) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "The partition has applied only a part of the request with commit_ts " + partialRequestTs
+                            + ", and must be reloaded");
+        }
     }
 
     private void checkOpen() {

@@ -21,8 +21,17 @@ with a write and a `DELETE` in its sockets. Their callers timed out, and wrote a
 | Refusing everything after any pause | A collection pause of a second would fail requests that have time left. |
 | The kernel's time of the last data (`TCP_INFO`) | It is recent for a body that filled the window, and for a suspended machine. |
 
-**What remains.** A proxy or a network that holds a request and keeps the connection open, or delivers the close later than the request, leaves no trace at the
-broker. Only the sender knows when it gave up, so that case needs `commit_deadline_ts`.
+**What remains, and why no broker can fix it.** Take two runs in which the write `new` is acknowledged at time 1. In the first, a client sends the write `old` at time 0
+and gives up, and a proxy forwards it at time 2 and keeps the connection open. In the second, a client sends the same bytes through that proxy at time 2, to restore the old text.
+Every node receives the same bytes at the same times in both runs, so it acts alike in both. The second write must commit, and so the first does.
+The runs differ only if the request carries something of its sender's past, which is what `commit_deadline_ts` is. Requiring it would refuse every plain write of the manual.
+
+| Other evidence | Why it fails |
+|---|---|
+| A `Date` header | curl and the usual HTTP libraries send none, and it would need synchronized clocks. |
+| The arrival of the request's head, if only its body is held | A proxy that buffers requests sends both late. A slow upload looks the same, and `timeout_ms` does not tell when a client gives up. |
+| An interim response that the client must answer | HTTP has none, and the proxy, which still waits, would be the one to answer. |
+| TCP timestamps | They are the proxy's. |
 
 **Cost.** Such a change waits for one more poll of its event loop. For 300 ms after a pause that exceeds its timeout, a new request is refused too.
 

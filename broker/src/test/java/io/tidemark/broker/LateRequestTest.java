@@ -86,12 +86,12 @@ class LateRequestTest extends BrokerFixture {
     void aClientThatHasOnlyEndedItsOutputIsServed() throws IOException {
         String request = formatRequest("POST", TICKETS + "/write", WRITE_BODY);
         CountDownLatch resumption = NetworkLoops.blockLoops();
-        try (Socket socket = sendRawRequest(request + request)) {
+        try (Socket socket = sendRawRequest(request)) {
             socket.shutdownOutput();
             resumption.countDown();
 
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-                    .matches("(?s)(HTTP/1.1 200 OK\r\n[^{]*\\{\"commit_ts\":\\d+}\\s*){2}");
+                    .matches("(?s)HTTP/1.1 200 OK\r\n[^{]*\\{\"commit_ts\":\\d+}\\s*");
         } finally {
             resumption.countDown();
         }

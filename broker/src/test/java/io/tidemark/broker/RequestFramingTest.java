@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.broker.json.JsonInput;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,7 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestFramingTest extends BrokerFixture {
-    private static final String WRITE = "POST " + TICKETS + "/write HTTP/1.1\r\nHost: localhost\r\n";
+    private static final String WRITE = "POST " + TICKETS + "/write?commit_deadline_ts=" + JsonInput.MAX_TIMESTAMP
+            + " HTTP/1.1\r\nHost: localhost\r\n";
     private static final String REFUSED = "POST /missing HTTP/1.1\r\nHost: localhost\r\n";
     private static final String CHUNKED = "Transfer-Encoding: chunked\r\n\r\n";
     private static final String LAST_REQUEST = "GET /healthz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
@@ -156,7 +158,8 @@ class RequestFramingTest extends BrokerFixture {
             socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), broker.getHttpPort()));
             socket.setSoTimeout(30_000);
             socket.getOutputStream()
-                    .write((WRITE.replace("/write", "/get") + "Content-Length: " + body.length() + "\r\n\r\n" + body)
+                    .write((WRITE.replaceFirst("/write\\S+", "/get") + "Content-Length: " + body.length() + "\r\n\r\n"
+                                    + body)
                             .getBytes(UTF_8));
             socket.shutdownOutput();
 
@@ -214,5 +217,12 @@ class RequestFramingTest extends BrokerFixture {
             socket.getOutputStream().write(requests.getBytes(UTF_8));
             return new String(socket.getInputStream().readAllBytes(), UTF_8);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {TICKETS, TICKETS + "/changes?after_ts=1", "/v1/collections/missing", "/readyz"})
+    void forbidsCachesToStoreAResponse(String path) {
+        assertThat(sendRequest("GET", path, null).raw().headers().allValues("Cache-Control"))
+                .containsExactly("no-store");
     }
 }

@@ -65,12 +65,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     // Confined to the event loop.
     private @Nullable HttpRequest unstartedHead;
-    private @Nullable CompletableFuture<Boolean> probeResult;
-    private long startedRequestCount;
     /** The {@link PauseDetector}'s baseline for the latest request. */
     private long pauseBaselineNanos;
-    /** True while input may have waited behind an earlier request. It then keeps that request's baseline. */
-    private boolean hasBacklog;
+    /** True if the previous request was answered while the socket was not polled. The next one then keeps its baseline. */
+    private boolean keepsPauseBaseline;
+    /** True once a request has arrived before the previous one was answered. Read by the requests' threads. */
+    private volatile boolean hasPipelined;
 
     private boolean isLastRequest;
     private boolean isInputEnded;
@@ -144,11 +144,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     public void channelReadComplete(ChannelHandlerContext context) {
         HttpRequest head = unstartedHead;
         RequestBody current = body;
+        if (!isAnswered && decoder.hasWaitingRequest()) {
+            hasPipelined = true;
+        }
         if (head != null && current != null) {
             unstartedHead = null;
             long arrivalNanos = System.nanoTime();
             loop.addRequestCount(1);
-            startedRequestCount++;
             DelayGuard guard = createGuard();
             Thread.startVirtualThread(() -> runRequest(head, current, arrivalNanos, guard));
         }
@@ -157,47 +159,39 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private DelayGuard createGuard() {
         PauseDetector pauses = dispatcher.getPauses();
-        if (!hasBacklog) {
+        if (!keepsPauseBaseline) {
             pauseBaselineNanos = pauses.getBaselineNanos();
         }
+        keepsPauseBaseline = false;
         long baselineNanos = pauseBaselineNanos;
         return new DelayGuard(
-                () -> pauses.sumPausesSince(baselineNanos), Suppliers.memoize(this::isClientWaiting)::get);
+                () -> pauses.sumPausesSince(baselineNanos),
+                Suppliers.memoize(this::isClientWaiting)::get,
+                () -> hasPipelined);
     }
 
     /** Waits for one more poll of the socket, because the read that completes a request does not see an end of stream behind it. */
     private boolean isClientWaiting() {
         CompletableFuture<Void> nextPoll = new CompletableFuture<>();
         CompletableFuture<Boolean> result = nextPoll.thenCompose(_ -> probeClient());
-        runAfterNextPoll(() -> nextPoll.complete(null));
+        loop.execute(() -> {
+            channel.read();
+            var _ = loop.schedule(() -> nextPoll.complete(null), 0, TimeUnit.NANOSECONDS);
+        });
         return result.join();
     }
 
-    private void runAfterNextPoll(Runnable task) {
-        loop.execute(() -> {
-            channel.read();
-            var _ = loop.schedule(task, 0, TimeUnit.NANOSECONDS);
-        });
-    }
-
-    /** One probe serves all pipelined requests, because each response tests the connection again. */
     private CompletableFuture<Boolean> probeClient() {
         // The end of a stream is not visible behind pipelined requests.
-        boolean mayHaveClosed = isInputEnded
-                || (decoder.hasBufferedInput() && dispatcher.getPauses().sumPausesSince(pauseBaselineNanos) > 0);
-        boolean isOpen = channel.isActive() && !isTlsClosed;
-        if (!mayHaveClosed || !isOpen) {
-            return CompletableFuture.completedFuture(isOpen);
+        if (!channel.isActive() || isTlsClosed || hasPipelined) {
+            return CompletableFuture.completedFuture(false);
         }
-        if (probeResult == null) {
-            if (isWriting || responseBytes.get() > 0) {
-                return CompletableFuture.completedFuture(false);
-            }
-            probeResult = new CompletableFuture<>();
-            channel.pipeline()
-                    .addAfter(channel.pipeline().context(decoder).name(), null, new DisconnectionProbe(probeResult));
+        if (!isInputEnded || isWriting || responseBytes.get() > 0) {
+            return CompletableFuture.completedFuture(!isInputEnded);
         }
-        return probeResult;
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        channel.pipeline().addAfter(channel.pipeline().context(decoder).name(), null, new DisconnectionProbe(result));
+        return result;
     }
 
     private void runRequest(HttpRequest head, RequestBody requestBody, long arrivalNanos, DelayGuard guard) {
@@ -238,15 +232,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 var _ = channel.close();
                 return;
             }
-            hasBacklog |= !channel.config().isAutoRead() || decoder.hasBufferedInput();
+            keepsPauseBaseline |= !channel.config().isAutoRead();
             channel.config().setAutoRead(true);
             if (answered.isComplete()) {
                 body = null;
                 isAnswered = false;
                 responseBytes.set(0);
-                if (hasBacklog) {
-                    endBacklogUnlessRequestFollows();
-                }
                 decoder.resumeDecoding(channel.pipeline().context(decoder));
             }
         }
@@ -260,16 +251,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void endBacklogUnlessRequestFollows() {
-        long answeredRequestCount = startedRequestCount;
-        runAfterNextPoll(() -> {
-            if (startedRequestCount == answeredRequestCount) {
-                hasBacklog = false;
-                probeResult = null;
-            }
-        });
-    }
-
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
@@ -281,11 +262,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        if (!isInputEnded) {
-            isInputEnded = true;
-            // An earlier probe says nothing about this end.
-            probeResult = null;
-        }
+        isInputEnded = true;
         channelReadComplete(context);
     }
 

@@ -11,13 +11,20 @@ import java.util.function.LongSupplier;
  * Keeps a change without {@code commit_deadline_ts} from starting after its sender has given up, when it could undo later ones.
  *
  * @param pausedNanos returns the pauses of this process for which the request may have waited
- * @param isClientWaiting may block for a fraction of a second
+ * @param isClientWaiting may block for a fraction of a second, and is false on a connection that has pipelined
+ * @param hasPipelined tells whether a request of the connection has arrived before the previous one was answered
  */
-public record DelayGuard(LongSupplier pausedNanos, BooleanSupplier isClientWaiting) {
-    /** Returns {@code deadline} less the pauses, or throws {@code unavailable}. The whole body must have been read. */
+public record DelayGuard(LongSupplier pausedNanos, BooleanSupplier isClientWaiting, BooleanSupplier hasPipelined) {
+    /** Returns {@code deadline} less the pauses, or throws a refusal. The whole body must have been read. */
     public Deadline limitDeadline(Deadline deadline) {
         long checkStartNanos = System.nanoTime();
         if (!isClientWaiting.getAsBoolean()) {
+            if (hasPipelined.getAsBoolean()) {
+                throw new TidemarkException(
+                        ErrorCode.INVALID_REQUEST,
+                        "A change on a connection that pipelines its requests needs commit_deadline_ts; send it, or"
+                                + " open a new connection and wait for each response before the next request");
+            }
             throw new TidemarkException(
                     ErrorCode.UNAVAILABLE,
                     "The connection ended before the request started; keep it open until the response, or send"

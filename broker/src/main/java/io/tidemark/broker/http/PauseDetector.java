@@ -2,6 +2,8 @@ package io.tidemark.broker.http;
 
 import com.google.common.base.Ticker;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,11 +13,13 @@ import java.util.concurrent.TimeUnit;
 final class PauseDetector {
     /** Shorter intervals between ticks are ordinary scheduling delays. */
     private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(4 * ConnectionMonitor.CHECK_INTERVAL_MS);
-    /** The event loops have this many ticks without a pause to read the requests that have waited. */
+    /** The event loops have this many ticks without a pause, consecutive or not, to read the requests that have waited. */
     private static final int DRAIN_TICK_COUNT = 3;
 
-    private record State(
-            long tickNanos, long tickWallMs, long pausedNanos, long drainedPausedNanos, int remainingTickCount) {}
+    private record State(long tickNanos, long tickWallMs, long pausedNanos, long drainedPausedNanos) {}
+
+    /** The sums of the pauses at the latest ticks without a pause, oldest first. Confined to the ticking thread. */
+    private final Queue<Long> undrainedSums = new ArrayDeque<>();
 
     private final Ticker ticker;
     private final InstantSource wallClock;
@@ -24,7 +28,7 @@ final class PauseDetector {
     PauseDetector(Ticker ticker, InstantSource wallClock) {
         this.ticker = ticker;
         this.wallClock = wallClock;
-        state = new State(ticker.read(), wallClock.millis(), 0, 0, 0);
+        state = new State(ticker.read(), wallClock.millis(), 0, 0);
     }
 
     /** One thread calls this every {@link ConnectionMonitor#CHECK_INTERVAL_MS}. */
@@ -33,14 +37,14 @@ final class PauseDetector {
         long nowNanos = ticker.read();
         long nowWallMs = wallClock.millis();
         long pausedNanos = sumPauses(last, nowNanos, nowWallMs);
-        int remainingTickCount =
-                pausedNanos > last.pausedNanos() ? DRAIN_TICK_COUNT : Math.max(0, last.remainingTickCount() - 1);
-        state = new State(
-                nowNanos,
-                nowWallMs,
-                pausedNanos,
-                remainingTickCount == 0 ? pausedNanos : last.drainedPausedNanos(),
-                remainingTickCount);
+        long drainedPausedNanos = last.drainedPausedNanos();
+        if (pausedNanos == last.pausedNanos()) {
+            undrainedSums.add(pausedNanos);
+            if (undrainedSums.size() == DRAIN_TICK_COUNT) {
+                drainedPausedNanos = undrainedSums.remove();
+            }
+        }
+        state = new State(nowNanos, nowWallMs, pausedNanos, drainedPausedNanos);
     }
 
     /** Returns the sum of the pauses that preceded all unread input of a socket that is polled continuously. */

@@ -20,6 +20,7 @@ import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpVersion;
 import io.grpc.netty.shaded.io.netty.handler.codec.http.LastHttpContent;
 import io.grpc.netty.shaded.io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.grpc.netty.shaded.io.netty.handler.codec.http.TooLongHttpLineException;
+import io.grpc.netty.shaded.io.netty.util.ByteProcessor;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import java.util.List;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestDecoder extends HttpRequestDecoder {
     private static final int MAX_LINE_BYTES = 4 << 10;
     private static final int MAX_HEADER_BYTES = 16 << 10;
+    private static final int MAX_EMPTY_LINE_BYTES = 16;
 
     /** A parsed header takes far more heap than its line. */
     private static final int MAX_HEADER_COUNT = 128;
@@ -76,7 +78,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     /** Continues with the next request, which it may pass on before it returns. */
     void resumeDecoding(ChannelHandlerContext context) {
         isPaused = false;
-        if (hasBufferedInput()) {
+        if (actualReadableBytes() > 0) {
             try {
                 channelRead(context, Unpooled.EMPTY_BUFFER);
                 channelReadComplete(context);
@@ -86,8 +88,11 @@ final class RequestDecoder extends HttpRequestDecoder {
         }
     }
 
-    boolean hasBufferedInput() {
-        return actualReadableBytes() > 0;
+    /** Returns whether input follows the complete current request, other than the empty lines that RFC 9112 allows there. */
+    boolean hasWaitingRequest() {
+        return isPaused
+                && (actualReadableBytes() > MAX_EMPTY_LINE_BYTES
+                        || internalBuffer().forEachByte(ByteProcessor.FIND_NON_CRLF) >= 0);
     }
 
     void discardInput() {
@@ -115,7 +120,9 @@ final class RequestDecoder extends HttpRequestDecoder {
             return;
         }
         if (isPaused) {
-            context.channel().config().setAutoRead(false);
+            if (hasWaitingRequest()) {
+                context.channel().config().setAutoRead(false);
+            }
             return;
         }
         int start = input.readerIndex();

@@ -39,6 +39,7 @@ final class ResponseStream extends OutputStream {
     // Netty's constants are in lower case, and simple clients compare these names exactly.
     private static final AsciiString CONTENT_LENGTH = AsciiString.cached("Content-Length");
     private static final AsciiString CONTENT_TYPE = AsciiString.cached("Content-Type");
+    private static final AsciiString CACHE_CONTROL = AsciiString.cached("Cache-Control");
     private static final AsciiString DATE = AsciiString.cached("Date");
 
     /** No header of a response has text of its request. */
@@ -151,6 +152,10 @@ final class ResponseStream extends OutputStream {
         }
         if (closesConnection) {
             addHeader("Connection", HttpHeaderValues.CLOSE);
+        }
+        if (!headers.contains(CACHE_CONTROL)) {
+            // A cache may otherwise give a GET's response, or a 404 or 410, a lifetime of its own choice.
+            headers.add(CACHE_CONTROL, HttpHeaderValues.NO_STORE);
         }
         return headers.add(DATE, CURRENT_DATE.get());
     }

@@ -117,7 +117,7 @@ class BodyParserTest {
                 "tickets",
                 Authenticator.ANONYMOUS_KEY,
                 System.nanoTime(),
-                new DelayGuard(() -> 0, () -> true),
+                new DelayGuard(() -> 0, () -> true, () -> false),
                 budget.openReservation());
     }
 }

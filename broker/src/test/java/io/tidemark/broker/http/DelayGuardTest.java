@@ -54,13 +54,23 @@ class DelayGuardTest {
         assertThat(expiryNanos - TimeUnit.SECONDS.toNanos(1)).isBetween(0L, System.nanoTime() - startNanos);
     }
 
+    @Test
+    void recurringPausesDoNotAccumulate() {
+        for (int count = 0; count < 100; count++) {
+            monotonicMs += 400;
+            runTicks(3);
+        }
+
+        assertThat(pauses.sumPausesSince(pauses.getBaselineNanos())).isEqualTo(TimeUnit.MILLISECONDS.toNanos(500));
+    }
+
     private static void assertRefused(DelayGuard guard) {
         assertThatThrownBy(() -> guard.limitDeadline(DEADLINE)).hasMessageContaining("was paused for 15");
     }
 
     private DelayGuard readRequestHead() {
         long baselineNanos = pauses.getBaselineNanos();
-        return new DelayGuard(() -> pauses.sumPausesSince(baselineNanos), () -> true);
+        return new DelayGuard(() -> pauses.sumPausesSince(baselineNanos), () -> true, () -> false);
     }
 
     private void runTicks(int tickCount) {

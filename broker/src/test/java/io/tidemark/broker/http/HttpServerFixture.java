@@ -64,12 +64,13 @@ abstract class HttpServerFixture {
                 null);
         closer.register(metrics::close);
         JsonRoute search = new JsonRoute(Method.POST, "/v1/collections/*/search", "search", _ -> this::writeResponse);
-        JsonRoute change = new JsonRoute(Method.POST, "/v1/admin/indexing", "set_indexing", exchange -> {
-            var _ = exchange.readBody();
-            var _ = exchange.createChangeDeadline();
-            changeCount.incrementAndGet();
-            return _ -> {};
-        });
+        JsonRoute change = new JsonRoute(
+                Method.POST, "/v1/admin/indexing", "set_indexing", Exchange.DEADLINE_PARAMETERS, exchange -> {
+                    var _ = exchange.readBody();
+                    var _ = exchange.createChangeDeadline();
+                    changeCount.incrementAndGet();
+                    return _ -> {};
+                });
         RequestDispatcher dispatcher = new RequestDispatcher(
                 List.of(search, change),
                 new Authenticator((Path) null),

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -15,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.core.JsonGenerator;
 
-/** Changes that wait behind a search on their connection while the broker is suspended. */
+/** Changes without a deadline on a connection that pipelines, where a close can hide behind unread input. */
 class PipelinedChangeTest extends HttpServerFixture {
     private static final String SEARCH = "POST /v1/collections/a/search HTTP/1.1\r\nHost: localhost\r\n\r\n";
     private static final String CHANGE = "POST /v1/admin/indexing HTTP/1.1\r\nHost: localhost\r\n\r\n";
@@ -39,7 +38,7 @@ class PipelinedChangeTest extends HttpServerFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aPauseCountsUntilTheConnectionHasNoWaitingRequest(boolean isSentWithSearch) throws Exception {
+    void aConnectionThatHasPipelinedAcceptsOnlyChangesWithADeadline(boolean isSentWithSearch) throws Exception {
         Socket socket = sendText(isSentWithSearch ? SEARCH + CHANGE : SEARCH);
         searchStart.await();
         suspendedMs.addAndGet(15_000);
@@ -52,12 +51,23 @@ class PipelinedChangeTest extends HttpServerFixture {
 
         assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
         for (int count = 0; count < waitingCount; count++) {
-            assertThat(readResponse(socket)).startsWith("HTTP/1.1 503").contains("was paused for");
+            assertThat(readResponse(socket)).startsWith("HTTP/1.1 400").contains("commit_deadline_ts");
         }
-        Thread.sleep(DRAIN_DURATION);
-        socket.getOutputStream().write(CHANGE.getBytes(UTF_8));
+        socket.getOutputStream()
+                .write(CHANGE.replace("indexing", "indexing?commit_deadline_ts=1")
+                        .getBytes(UTF_8));
         assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
         assertThat(changeCount).hasValue(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\r\n", "\n\n"})
+    void consecutiveRequestsWithTrailingEmptyLinesAreNotPipelined(String suffix) throws Exception {
+        Socket socket = sendText("");
+        for (int count = 0; count < 200; count++) {
+            socket.getOutputStream().write((CHANGE + suffix).getBytes(UTF_8));
+            assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+        }
     }
 
     @Test
@@ -70,7 +80,6 @@ class PipelinedChangeTest extends HttpServerFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "closed_pipeline_starts_write", message = "the started changes", intermittent = true)
     void aCloseBehindLaterRequestsIsDetectedAfterASlowSearch() throws Exception {
         Socket socket = sendText(SEARCH + CHANGE + SEARCH.repeat(1_500));
         searchStart.await();
@@ -82,11 +91,11 @@ class PipelinedChangeTest extends HttpServerFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "reused_probe_starts_write", message = "the started changes", intermittent = true)
     void aCloseAfterAProbeIsDetected() throws Exception {
         Socket socket = sendText(CHANGE + SEARCH + CHANGE);
         socket.shutdownOutput();
         searchStart.await();
+        long startedCount = changeCount.get();
         // A close with unread input would send a reset at once.
         Thread.sleep(DRAIN_DURATION);
         socket.getInputStream().skipNBytes(socket.getInputStream().available());
@@ -94,7 +103,7 @@ class PipelinedChangeTest extends HttpServerFixture {
         endSearch();
 
         Thread.sleep(DRAIN_DURATION);
-        assertThat(changeCount).as("the started changes").hasValue(1);
+        assertThat(changeCount).as("the started changes").hasValue(startedCount);
     }
 
     /** Reads through the brace that ends the body. */

@@ -36,7 +36,7 @@ class RequestDispatcherTest {
                                 "",
                                 Authenticator.ANONYMOUS_KEY,
                                 System.nanoTime(),
-                                new DelayGuard(() -> 0, () -> true),
+                                new DelayGuard(() -> 0, () -> true, () -> false),
                                 budget.openReservation())));
     }
 }

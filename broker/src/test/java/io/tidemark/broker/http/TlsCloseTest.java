@@ -17,7 +17,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.core.JsonGenerator;
 
 class TlsCloseTest extends HttpServerFixture {
@@ -37,8 +37,8 @@ class TlsCloseTest extends HttpServerFixture {
     void writeResponse(JsonGenerator json) {}
 
     @ParameterizedTest
-    @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
-    void aChangeDoesNotStartAfterCloseNotify(String protocol) throws Exception {
+    @CsvSource({"TLSv1.2, 0", "TLSv1.3, 0", "TLSv1.2, 100", "TLSv1.3, 100"})
+    void aChangeDoesNotStartAfterCloseNotify(String protocol, int laterRequestCount) throws Exception {
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
         try (Socket transport = new Socket(InetAddress.getLoopbackAddress(), getPort()) {
@@ -56,6 +56,9 @@ class TlsCloseTest extends HttpServerFixture {
             CountDownLatch resumption = NetworkLoops.blockLoops();
             try {
                 socket.getOutputStream().write(CHANGE);
+                for (int count = 0; count < laterRequestCount; count++) {
+                    socket.getOutputStream().write(CHANGE);
+                }
                 socket.shutdownOutput();
             } finally {
                 resumption.countDown();

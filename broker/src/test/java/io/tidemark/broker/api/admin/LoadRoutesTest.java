@@ -43,7 +43,13 @@ class LoadRoutesTest {
         };
         byte[] body = ("{\"protocol_version\": " + Release.PROTOCOL_VERSION + ", \"update\": \"\"}").getBytes(UTF_8);
         Exchange exchange = new Exchange(
-                Map.of(), () -> body, "", null, System.nanoTime(), new DelayGuard(() -> 0, () -> true), null);
+                Map.of(),
+                () -> body,
+                "",
+                null,
+                System.nanoTime(),
+                new DelayGuard(() -> 0, () -> true, () -> false),
+                null);
 
         assertThatThrownBy(() -> new LoadRoutes(controller)
                         .listRoutes()

@@ -15,6 +15,4 @@ has at most four partitions.
 
 **Cost.** One lock for each counted result. A round of 128 ids with a very large document is read again four ids at a time.
 
-**Open.** The results of a query with a permit are bounded by the number of permits, not by this quota. A merger can serve such queries of several brokers at once.
-`MergerBacklogTest.mergerBoundsTheResultsOfManyRootsWithPermits` is expected to fail: with a quota of 15,000 bytes, a merger holds 32 MiB for 32 roots.
-Without permits the same queries stay bounded. No fix was tried.
+The results of a query with a permit were not bounded at a merger until [a later fix](permits-bypass-merger-quota.md).

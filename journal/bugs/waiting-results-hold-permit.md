@@ -12,6 +12,8 @@
 - **Tests.** `WaitingSearchPermitTest`. On separate processes, with 448 MiB, a paused vector reader, 160 hybrid searches and ids of 507 bytes,
   all four of the other collection's gets were refused before the fix, and none after it.
 - **Cost.** A query that needs a permit starts again after its slowest reader, not after its fastest. That delay was not measured.
-- **What remains.** A reader that stalls between its first answer and the repetition still keeps that one read, and its permit, waiting until a replica answers or the
-  read's deadline passes. Below 1 GiB that is [the only permit](k50-shared-response-memory.md).
-  `WaitingSearchPermitTest.readerThatStallsBeforeTheRepeatedQueryOccupiesNoPermit` stalls one such read for each permit, and is expected to fail on another collection's search.
+- **Second fix.** A reader that stalled between its first answer and the repetition still kept that read's permit until the deadline. A repetition that takes over 250 ms now
+  passes its permit to a waiting read, if the quota covers its results so far. It acquires the permit again when its results arrive. If they exceed the quota meanwhile, they are
+  discarded, and the query is sent a third time. Cancelling the slow query instead would let two slow queries preempt each other forever.
+  `WaitingSearchPermitTest.readerThatStallsBeforeTheRepeatedQueryOccupiesNoPermit` was the expected failure; `searchesThatSuspendTheirPermitsAllSucceed` is new.
+- **What remains.** A read keeps its permit while it holds more than the quota, a twelfth of the heap, and in its third attempt. Then it needs the memory that the permit stands for.

@@ -2,20 +2,24 @@ package io.tidemark.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Suppliers;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.merge.ResultMerger;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WaitingSearchPermitTest extends BrokerFixture {
@@ -70,7 +74,6 @@ class WaitingSearchPermitTest extends BrokerFixture {
 
     /** Each stalled search has its own collection, because one collection cannot acquire all of several permits. */
     @Test
-    @ExpectedFailure(bug = "waiting_results_hold_permit", message = "the search of another collection")
     void readerThatStallsBeforeTheRepeatedQueryOccupiesNoPermit() throws IOException, InterruptedException {
         replaceReaders(List.of(ALL_PARTITIONS));
         long commitTs = loadDocuments(100, 1);
@@ -107,6 +110,29 @@ class WaitingSearchPermitTest extends BrokerFixture {
             vectorReaders.getFirst().restartServer();
             searches.close();
         }
+    }
+
+    /** The slow searches suspend their permits for each other, because there is one more search than there are permits. */
+    @Test
+    void searchesThatSuspendTheirPermitsAllSucceed() throws IOException {
+        replaceReaders(List.of(ALL_PARTITIONS));
+        Supplier<Long> stallEndNanos = Suppliers.memoize(() -> System.nanoTime() + TimeUnit.SECONDS.toNanos(1));
+        vectorReaders.getFirst().interceptor = (query, response) -> {
+            if (hasPermit(query)) {
+                LockSupport.parkNanos(stallEndNanos.get() - System.nanoTime());
+            }
+            return requirePermit(query, response);
+        };
+        Map<String, ?> search = Map.of("mode", "vector", "query", "w0", "timeout_ms", 30_000);
+
+        List<CompletableFuture<Response>> responses = IntStream.rangeClosed(0, PERMIT_COUNT)
+                .mapToObj(index -> controller.createCollection("slow-" + index, PARTITION_COUNT))
+                .map(collection -> CompletableFuture.supplyAsync(
+                        () -> sendRequest("POST", "/v1/collections/" + collection.getName() + "/search", search),
+                        Thread::startVirtualThread))
+                .toList();
+
+        responses.forEach(response -> response.join().requireSuccess());
     }
 
     @Test

@@ -7,13 +7,18 @@ import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.merge.ResultMerger;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** A query that a read has sent. Confined to the read's thread. */
 final class PendingQuery {
     private static final long CONGESTION_BACKOFF_NANOS = 10_000_000;
+
+    /** A repeated query that takes longer may be waiting for a stalled reader. */
+    private static final Duration PERMIT_SUSPENSION_DELAY = Duration.ofMillis(250);
 
     private final SnapshotRead read;
     private final BatchScope scope;
@@ -98,8 +103,18 @@ final class PendingQuery {
                 .clearMaxResponseBytes()
                 .setHasMemoryPermit(true)
                 .build();
+        // A second suspension could keep a slow query with very large results from ever finishing.
+        boolean wasSuspended = false;
         while (true) {
-            ReaderResponse result = mergeParts(submitQuery(unlimited).join());
+            CompletableFuture<List<ReaderResponse>> repetition = submitQuery(unlimited);
+            while (!wasSuspended && !awaitCompletion(repetition, PERMIT_SUSPENSION_DELAY)) {
+                wasSuspended = read.trySuspendPermit();
+            }
+            List<ReaderResponse> results = repetition.join();
+            if (!results.getFirst().hasFailure() || hasFailed(results.getFirst(), ErrorCode.OVERLOADED)) {
+                read.allowLargeResponses();
+            }
+            ReaderResponse result = mergeParts(results);
             // One large response congests a reader's stream, so the next one waits for its turn.
             if (!hasFailed(result, ErrorCode.OVERLOADED)
                     || read.getDeadline().getRemainingNanos() <= CONGESTION_BACKOFF_NANOS) {
@@ -107,6 +122,13 @@ final class PendingQuery {
             }
             LockSupport.parkNanos(CONGESTION_BACKOFF_NANOS);
         }
+    }
+
+    /** Returns false after {@code timeout}. */
+    private static boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
+        return future.thenApply(_ -> true)
+                .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
     }
 
     private static boolean hasFailed(ReaderResponse result, ErrorCode code) {

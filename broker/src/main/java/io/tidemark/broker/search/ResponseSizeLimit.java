@@ -41,6 +41,11 @@ final class ResponseSizeLimit {
         return hasSharedPermit;
     }
 
+    /** Returns true if a read waits for a shared permit. */
+    boolean hasWaiters() {
+        return sharedPermits.hasQueuedThreads();
+    }
+
     /** Waits for a permit, or throws {@code overloaded} at the deadline. */
     void removeLimit(Deadline deadline) {
         hasCollectionPermit = hasCollectionPermit || tryAcquire(collectionPermits, deadline);

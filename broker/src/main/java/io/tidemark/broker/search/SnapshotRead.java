@@ -188,6 +188,18 @@ final class SnapshotRead implements AutoCloseable {
         sizeLimit.removeLimit(deadline);
     }
 
+    /**
+     * Passes the permit to a read that waits for it, unless the results so far need it. The open queries then fail with
+     * {@code overloaded} if their results exceed the broker's quota.
+     */
+    boolean trySuspendPermit() {
+        if (!sizeLimit.hasWaiters() || !resultReservations.stream().allMatch(ResultReservation::trySuspendPermit)) {
+            return false;
+        }
+        sizeLimit.restoreLimit();
+        return true;
+    }
+
     /** Reserves {@code sizeBytes}, of which {@code receivedBytes} are responses that no reservation covers yet. */
     void reserveResponseBytes(Reservation memory, long sizeBytes, long receivedBytes) {
         if (sizeLimit.hasPermit()) {

@@ -11,6 +11,11 @@ public interface BatchSink {
     /** Tells the caller which partitions have not answered yet, so that it can name one at its deadline. */
     void reportMissingPartitions(ByteString partitions);
 
+    /** Runs {@code task}, which must not block, once the results so far take no memory here. A flush must follow. */
+    default void runAfterDelivery(Runnable task) {
+        task.run();
+    }
+
     /** Passes the buffered results on without waiting for the network. */
     void flushResults();
 }

@@ -62,6 +62,11 @@ public final class InboundBatch implements BatchSink {
     }
 
     @Override
+    public void runAfterDelivery(Runnable task) {
+        stream.runAfterDelivery(task);
+    }
+
+    @Override
     public void flushResults() {
         stream.flushMessages();
     }

@@ -36,6 +36,7 @@ public abstract class InboundStream {
     private final Map<Long, InboundBatch> pendingBatches = new HashMap<>();
     private final List<InboundBatch> answeredBatches = new ArrayList<>();
     private final ResultQueue unsentResults = new ResultQueue();
+    private final List<Runnable> deliveryTasks = new ArrayList<>();
     private long receivedBatchCount;
     private boolean isStateDue;
     private boolean isSending;
@@ -85,6 +86,7 @@ public abstract class InboundStream {
             pendingBatches.clear();
             answeredBatches.clear();
             unsentResults.clearEntries();
+            runDeliveryTasks();
         }
         cancelled.forEach(InboundBatch::markCancelled);
     }
@@ -119,6 +121,19 @@ public abstract class InboundStream {
         }
     }
 
+    /** Runs {@code task} with the monitor, once no result is queued and the transport accepts more, or the stream is closed. */
+    synchronized void runAfterDelivery(Runnable task) {
+        deliveryTasks.add(task);
+        if (isClosed) {
+            runDeliveryTasks();
+        }
+    }
+
+    private void runDeliveryTasks() {
+        deliveryTasks.forEach(Runnable::run);
+        deliveryTasks.clear();
+    }
+
     /** The report leaves with the next message. */
     synchronized void reportMissingPartitions(InboundBatch batch, ByteString partitions) {
         if (pendingBatches.containsKey(batch.getBatchId())) {
@@ -151,6 +166,9 @@ public abstract class InboundStream {
     }
 
     private @Nullable ExchangeResponse takeMessage() {
+        if (!deliveryTasks.isEmpty() && unsentResults.isEmpty() && output.isReady()) {
+            runDeliveryTasks();
+        }
         isSending =
                 (isStateDue || !answeredBatches.isEmpty() || !unsentResults.isEmpty()) && !isClosed && output.isReady();
         if (!isSending) {

@@ -46,7 +46,7 @@ final class JoinedBatch implements Scatter.Listener {
                 queries.add(new Query(
                         task,
                         index,
-                        new ResultReservation(quota, task.batch().scope().collectionId())));
+                        new ResultReservation(quota, task.batch().scope().collectionId(), /* isAtMerger= */ true)));
             }
         }
     }
@@ -112,11 +112,22 @@ final class JoinedBatch implements Scatter.Listener {
         });
     }
 
-    private static void mergeResults(Query query, List<ReaderResponse> parts) {
+    private void mergeResults(Query query, List<ReaderResponse> parts) {
         try {
             query.task.sink().addResult(query.indexInTask, ResultMerger.mergeResults(parts));
         } finally {
-            query.reservation.releaseBytes();
+            releaseReservation(query.task, query.reservation);
+        }
+    }
+
+    /** A merge permit also covers the merged result until it is sent, unless its root is silent until the deadline. */
+    private void releaseReservation(MergeTask task, ResultReservation reservation) {
+        if (reservation.exceedsQuota()) {
+            task.sink().runAfterDelivery(reservation::releaseBytes);
+            scheduler.scheduleTask(
+                    reservation::releaseBytes, Math.max(0, task.deadline().getExpiryNanos() - scheduler.readNanos()));
+        } else {
+            reservation.releaseBytes();
         }
     }
 

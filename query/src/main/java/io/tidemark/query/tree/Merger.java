@@ -150,6 +150,11 @@ final class Merger implements BatchTarget {
         }
 
         @Override
+        public void runAfterDelivery(Runnable task) {
+            batch.runAfterDelivery(task);
+        }
+
+        @Override
         public void reportMissingPartitions(ByteString partitions) {
             batch.reportMissingPartitions(partitions);
         }

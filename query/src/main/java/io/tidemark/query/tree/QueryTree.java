@@ -120,7 +120,7 @@ public final class QueryTree implements AutoCloseable {
     }
 
     public ResultReservation createReservation(long collectionId) {
-        return new ResultReservation(resultQuota, collectionId);
+        return new ResultReservation(resultQuota, collectionId, /* isAtMerger= */ false);
     }
 
     public void submitQuery(RootQuery query) {

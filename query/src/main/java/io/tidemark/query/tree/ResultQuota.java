@@ -5,4 +5,9 @@ public interface ResultQuota {
     boolean tryAcquireBytes(long collectionId, long sizeBytes);
 
     void releaseBytes(long collectionId, long sizeBytes);
+
+    /** Acquires one of the few permits with which a merger may hold one query's results beyond the quota. */
+    boolean tryAcquireMergePermit(long collectionId);
+
+    void releaseMergePermit(long collectionId);
 }

@@ -241,10 +241,17 @@ final class Scatter {
     }
 
     private void addResult(int query, BitSet partitions, ReaderResponse result) {
-        if (oversizedQueries.get(query)
-                || (!listener.getReservation(query).tryAddResult(result) && !hasPermit(query))) {
-            discardResults(query, partitions);
-            return;
+        ResultReservation reservation = listener.getReservation(query);
+        if (oversizedQueries.get(query) || !reservation.tryAddResult(result)) {
+            if (oversizedQueries.get(query) || !hasPermit(query)) {
+                discardResults(query, partitions);
+                return;
+            }
+            TidemarkException refusal = reservation.tryExceedQuota();
+            if (refusal != null) {
+                failQuery(query, refusal);
+                return;
+            }
         }
         parts.get(query).add(result);
         missingPartitions.get(query).andNot(partitions);

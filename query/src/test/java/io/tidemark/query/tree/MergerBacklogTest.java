@@ -12,13 +12,14 @@ import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.batch.QueryBatch;
 import io.tidemark.query.stream.InboundStream;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MergerBacklogTest {
     private static final int QUERY_COUNT = 100;
@@ -111,17 +112,85 @@ class MergerBacklogTest {
     }
 
     @Test
+    void rootCannotSuspendAPermitThatItsResultsNeed() {
+        SimulatedBroker root = new SimulatedCluster(1).listBrokers().getFirst();
+        ResultReservation suspended = root.tree.createReservation(1);
+        ResultReservation exceeding = root.tree.createReservation(1);
+
+        assertThat(suspended.trySuspendPermit()).isTrue();
+        assertThat(suspended.tryExceedQuota()).hasMessageContaining("the broker's memory");
+        assertThat(exceeding.tryExceedQuota()).isNull();
+        assertThat(exceeding.trySuspendPermit()).isFalse();
+    }
+
+    @Test
     void quotaBoundsTheResultsOfManyRootsWithoutPermits() {
         assertThat(measureHeldBytes(/* hasPermit= */ false)).isLessThan(1 << 20);
     }
 
     /** The limit leaves room for two results beyond the quota, so that every read could still finish. */
     @Test
-    @ExpectedFailure(bug = "limits/permits_bypass_merger_quota", message = "the bytes that the merger holds")
     void mergerBoundsTheResultsOfManyRootsWithPermits() {
         assertThat(measureHeldBytes(/* hasPermit= */ true))
                 .as("the bytes that the merger holds")
                 .isLessThan(3 << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"delivery", "close", "deadline"})
+    void mergePermitIsHeldUntilItsResultHasLeft(String event) {
+        SimulatedCluster cluster = new SimulatedCluster(1);
+        ByteString candidates = ByteString.copyFrom(new byte[1 << 20]);
+        cluster.listReaders().forEach(reader -> reader.candidates = candidates);
+        SimulatedBroker merger = cluster.listBrokers().getFirst();
+        merger.maxResultBytes = 15_000;
+        BlockedOutput output = new BlockedOutput();
+        InboundStream stream = merger.acceptStream("root", output);
+        QueryBatch batch = QueryBatch.encodeQueries(
+                new BatchScope(Lane.KEYWORD, 1, merger.selectSnapshot(), BitSet.valueOf(new long[] {1})),
+                List.of(ReaderRequest.newBuilder().setHasMemoryPermit(true).build()));
+        stream.receiveMessage(
+                ExchangeRequest.newBuilder()
+                        .addBatches(batch.toRequest(1, 1_000))
+                        .build(),
+                merger.readNanos());
+        cluster.clock.advanceTime(500);
+        assertThat(merger.isMergePermitAcquired).isTrue();
+
+        switch (event) {
+            case "delivery" -> {
+                output.isReady = true;
+                stream.flushMessages();
+            }
+            case "close" -> stream.close();
+            default -> cluster.clock.advanceTime(520);
+        }
+
+        assertThat(merger.isMergePermitAcquired).isFalse();
+    }
+
+    @Test
+    void concurrentWideQueriesWithPermitsAllSucceed() {
+        SimulatedCluster cluster = new SimulatedCluster(1);
+        ByteString candidates = ByteString.copyFrom(new byte[10_000]);
+        cluster.listReaders().forEach(reader -> reader.candidates = candidates);
+        BitSet partitions = new BitSet();
+        partitions.set(0, SimulatedCluster.PARTITION_COUNT);
+        List<String> failures = new ArrayList<>();
+        for (SimulatedBroker root : cluster.listBrokers()) {
+            root.maxResultBytes = 15_000;
+            root.tree.submitQuery(new RootQuery(
+                    new BatchScope(Lane.KEYWORD, 1, root.selectSnapshot(), partitions),
+                    ReaderRequest.newBuilder().setHasMemoryPermit(true).build(),
+                    new Deadline(root.readNanos(), 5_000),
+                    root.tree.createReservation(1),
+                    parts -> failures.add(parts.getFirst().getFailure().getMessage())));
+        }
+
+        cluster.clock.advanceTime(5_100);
+
+        assertThat(failures).hasSameSizeAs(cluster.listBrokers()).containsOnly("");
+        assertThat(cluster.listBrokers()).noneMatch(broker -> broker.isMergePermitAcquired);
     }
 
     /** Returns the size of the results that a merger holds at once for 32 roots, each with one query for 1 MiB. */

@@ -37,6 +37,7 @@ final class SimulatedBroker extends SimulatedProcess implements Scheduler, Resul
     long lastResumeNanos;
 
     long resultBytes;
+    boolean isMergePermitAcquired;
     long maxResultBytes = Long.MAX_VALUE;
 
     private int openReadCount;
@@ -94,6 +95,18 @@ final class SimulatedBroker extends SimulatedProcess implements Scheduler, Resul
     @Override
     public void releaseBytes(long collectionId, long sizeBytes) {
         resultBytes -= sizeBytes;
+    }
+
+    @Override
+    public boolean tryAcquireMergePermit(long collectionId) {
+        boolean wasAvailable = !isMergePermitAcquired;
+        isMergePermitAcquired = true;
+        return wasAvailable;
+    }
+
+    @Override
+    public void releaseMergePermit(long collectionId) {
+        isMergePermitAcquired = false;
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,7 +114,9 @@ class SlowLinkTest {
             }
         });
 
-        assertThat(progress).as("the subscriber's progress").succeedsWithin(Duration.ofSeconds(2));
+        // A failure of the subscription is thrown here, and is not the expected one.
+        long progressTs = progress.completeOnTimeout(0L, 2, TimeUnit.SECONDS).join();
+        assertThat(progressTs).as("the subscriber's progress").isGreaterThanOrEqualTo(latestTs);
         assertThat(delivered).map(Mutation::commitTs).isEqualTo(commitTimestamps);
     }
 }

@@ -4,7 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ShardRange;
 import io.tidemark.api.proto.WriteRecord;
@@ -115,5 +118,21 @@ final class LogFormat {
         }
         long droppedTs = view.getDroppedTs(record.getCollectionId());
         return droppedTs != 0 && commitTs > droppedTs;
+    }
+
+    /**
+     * Returns true if the collection has lost that name by now. Unlike {@link #hasLostName}, this holds for ever: a view has the
+     * timestamp of a drop or a publication only until the log is truncated some minutes above it.
+     */
+    static boolean isNameLost(ClusterView view, WriteRecord record) {
+        Collection collection = view.findCollectionById(record.getCollectionId());
+        return collection == null
+                ? view.isCollectionDropped(record.getCollectionId())
+                : record.getPublishedTs() < collection.getPublishedTs();
+    }
+
+    static TidemarkException createLostNameFailure() {
+        return new TidemarkException(
+                ErrorCode.COLLECTION_NOT_FOUND, "The collection was dropped or renamed before the write committed");
     }
 }

@@ -277,10 +277,19 @@ final class LogWriter {
         while (!queue.isEmpty()
                 && (records.isEmpty()
                         || batchBytes + queue.element().record().getSerializedSize() <= MAX_BATCH_BYTES)) {
-            records.add(queue.remove());
-            batchBytes += records.getLast().record().getSerializedSize();
+            PendingRecord record = queue.remove();
+            queuedBytes -= record.record().getSerializedSize();
+            // The view is at or above latestTs, so any other change that voids the record is within the commit window.
+            if (LogFormat.isNameLost(view, record.record())) {
+                record.result().completeExceptionally(LogFormat.createLostNameFailure());
+            } else {
+                records.add(record);
+                batchBytes += record.record().getSerializedSize();
+            }
         }
-        queuedBytes -= batchBytes;
+        if (records.isEmpty()) {
+            return;
+        }
         hasConcurrentRecords = !queue.isEmpty() || records.size() >= MIN_LOADED_RECORD_COUNT;
         nextBatchNanos = computeNextBatchNanos(nowNanos);
         BatchId id = BatchId.newBuilder()

@@ -223,14 +223,14 @@ final class PendingBatch {
     private void completeRecord(
             ClusterView view, ShardRange range, PendingRecord record, long commitTs, Consumer<PendingRecord> voidSink) {
         if (LogFormat.hasLostName(view, record.record(), commitTs)) {
-            record.result()
-                    .completeExceptionally(new TidemarkException(
-                            ErrorCode.COLLECTION_NOT_FOUND,
-                            "The collection was dropped or renamed before the write committed"));
+            record.result().completeExceptionally(LogFormat.createLostNameFailure());
         } else if (commitTs > LogFormat.getCommitDeadlineTs(record.record(), batch.getCommitDeadlineTs())) {
             voidSink.accept(record.countVoidCopy());
         } else if (LogFormat.hasPatchConflict(range, commitTs)) {
             record.result().completeExceptionally(new PatchConflictException());
+        } else if (commitTs <= view.getLogTruncatedTs() && LogFormat.isNameLost(view, record.record())) {
+            // The timestamp of that change may have expired, so its order with the record is unknown.
+            failAsUnknown(record);
         } else {
             record.result().complete(commitTs);
         }

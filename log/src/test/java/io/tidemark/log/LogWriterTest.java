@@ -8,6 +8,7 @@ import com.google.common.collect.Multiset;
 import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.log.WriterSimulation.Commit;
 import io.tidemark.log.WriterSimulation.Shard;
@@ -365,13 +366,67 @@ class LogWriterTest {
 
     @Test
     void refusesWritesSequencedAfterTheDrop() {
-        WriterSimulation simulation = simulateLoad(100, 100);
-        simulation.controller.markCollectionDropped(1);
+        WriterSimulation simulation = new WriterSimulation(0);
+        simulation.shards.forEach(shard -> shard.commitDelayMs = 300);
+        simulation.scheduleWrite(100, 5_000);
+        simulation.scheduleAction(300, () -> simulation.controller.markCollectionDropped(1));
 
         simulation.runUntil(1_000);
 
+        assertThat(simulation.listCommits()).hasSize(1);
         assertThat(simulation.writes)
                 .extracting(LogWriterTest::getErrorCode)
                 .containsExactly(ErrorCode.COLLECTION_NOT_FOUND);
+    }
+
+    /** The record waits while the broker gets no cut, and the next view no longer has the change's timestamp. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendsNoQueuedRecordAfterAnExpiredDropOrPublication(boolean isDropped) {
+        WriterSimulation simulation = new WriterSimulation(0);
+        simulation.scheduleAction(100, () -> simulation.isSequencerDown = true);
+        simulation.scheduleWrite(3_000, 5_000);
+        simulation.scheduleAction(4_000, () -> {
+            expireName(simulation, isDropped);
+            simulation.isSequencerDown = false;
+        });
+
+        simulation.runUntil(9_000);
+
+        assertThat(simulation.listCommits()).isEmpty();
+        assertThat(simulation.writes)
+                .extracting(LogWriterTest::getErrorCode)
+                .containsExactly(ErrorCode.COLLECTION_NOT_FOUND);
+    }
+
+    /** The broker is suspended between the arrival of the record's cut and the writer's next step. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acknowledgesNoRecordThatAnExpiredDropOrPublicationMayPrecede(boolean isDropped) {
+        WriterSimulation simulation = new WriterSimulation(0);
+        simulation.scheduleWrite(100, 5_000);
+        simulation.controller.addCutListener(cut -> {
+            if (cut.getRangesCount() > 0) {
+                expireName(simulation, isDropped);
+                simulation.controller.truncateLog(cut.getTs());
+            }
+        });
+
+        simulation.runUntil(6_000);
+
+        assertThat(simulation.writes).extracting(LogWriterTest::getErrorCode).containsExactly(ErrorCode.COMMIT_UNKNOWN);
+    }
+
+    private static void expireName(WriterSimulation simulation, boolean isDropped) {
+        if (isDropped) {
+            simulation.controller.markCollectionDropped(1);
+            simulation.controller.expireDrops();
+        } else {
+            simulation.controller.putCollection(Collection.newBuilder()
+                    .setId(1)
+                    .setName("renamed")
+                    .setPublishedTs(simulation.controller.getLatestCut().getTs())
+                    .build());
+        }
     }
 }

@@ -187,6 +187,11 @@ public class FakeController implements ControllerClient, ClusterView {
         }
     }
 
+    /** Forgets the timestamps of all drops, as a view does once the log is truncated far above them. */
+    public void expireDrops() {
+        droppedTimestamps.replaceAll((_, _) -> 0L);
+    }
+
     /** Records a drop at the latest cut, for an id that {@link #createCollection} did not assign. */
     public void markCollectionDropped(long collectionId) {
         synchronized (sequencer) {

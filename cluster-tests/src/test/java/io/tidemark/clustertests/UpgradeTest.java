@@ -3,6 +3,7 @@ package io.tidemark.clustertests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import io.tidemark.cli.cluster.LocalCluster;
 import java.io.IOException;
@@ -19,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -30,10 +33,14 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Opens a data directory of an earlier release, and expects its responses. upgrade/create-fixture.py wrote both. */
+/**
+ * Opens a data directory of an earlier release, and expects its responses. upgrade/create-fixture.py wrote both. Each
+ * exports-RELEASE.zip has what that release's {@code export} wrote from that directory.
+ */
 class UpgradeTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final int FEED_PAGE_SIZE = 2;
+    private static final Pattern RECOVERED_TS = Pattern.compile("every write through commit_ts (\\d+)");
     private static final Map<String, String> SETTINGS =
             Map.of("flush_interval", "500ms", "snapshot_retention", "876000h", "log_retention", "876000h");
 
@@ -53,7 +60,7 @@ class UpgradeTest {
     })
     void everySnapshotOfAReleaseSurvivesOpeningAndMerging(
             String release, boolean needsMigration, boolean hasEqualWeights) throws Exception {
-        extractArchive("/upgrade/release-" + release + ".zip");
+        extractArchive("/upgrade/release-" + release + ".zip", directory);
         JsonNode exchanges = JsonMapper.shared().readTree(directory.resolve("exchanges.json"));
         // The directory fixes the RPC ports, so builds on one machine take turns.
         Path lockFile = Path.of(System.getProperty("java.io.tmpdir"), "tidemark-upgrade-test.lock");
@@ -90,6 +97,8 @@ class UpgradeTest {
             }
             if (!isBefore(release, "0.6.0")) {
                 verifyBackupAndExports();
+            } else if (!isBefore(release, "0.3.0")) {
+                verifyExportsAndStoreCopy(release);
             }
         }
     }
@@ -114,12 +123,48 @@ class UpgradeTest {
             CommandResult.runCommand(broker, "import", "--collection=imported-" + name, export.toString())
                     .requireSuccess();
             for (String copy : List.of("recovered-" + name, "imported-" + name)) {
-                Path file = directory.resolve(copy + ".ndjson");
-                CommandResult.runCommand(broker, "export", "--collection=" + copy, file.toString())
-                        .requireSuccess();
-                assertThat(readRows(file)).as(copy).isNotEmpty().isEqualTo(readRows(export));
+                assertThat(exportRows("--collection=" + copy)).as(copy).isEqualTo(readRows(export));
             }
         }
+    }
+
+    /** Before 0.6.0, a backup was an export or, from 0.4.0, a copy of the object store. */
+    private void verifyExportsAndStoreCopy(String release) throws Exception {
+        Path copy = Files.createDirectory(directory.resolve("copy"));
+        extractArchive("/upgrade/release-" + release + ".zip", copy);
+        Files.createDirectory(copy.resolve("exports"));
+        extractArchive("/upgrade/exports-" + release + ".zip", copy);
+        for (String name : List.of("articles", "tenant", "tickets")) {
+            String original = "--collection=" + name;
+            Path export = copy.resolve("exports").resolve(name + ".ndjson");
+            CommandResult.runCommand(broker, "import", "--collection=imported-" + name, export.toString())
+                    .requireSuccess();
+            assertThat(exportRows("--collection=imported-" + name)).as(name).isEqualTo(exportRows(original));
+            if (isBefore(release, "0.4.0")) {
+                continue;
+            }
+            String output = CommandResult.runCommand(
+                            broker,
+                            "recover",
+                            "--object-store=" + copy.resolve("objects"),
+                            original,
+                            "--as=recovered-" + name)
+                    .requireSuccess();
+            Matcher timestamp = RECOVERED_TS.matcher(output);
+            assertThat(timestamp.find()).as(output).isTrue();
+            assertThat(exportRows("--collection=recovered-" + name))
+                    .as(name)
+                    .isEqualTo(exportRows(original, "--snapshot-ts=" + timestamp.group(1)));
+        }
+    }
+
+    private Set<JsonNode> exportRows(String... options) throws IOException {
+        Path file = Files.createTempDirectory(directory, "export").resolve("rows.ndjson");
+        CommandResult.runCommand(broker, "export", ObjectArrays.concat(options, file.toString()))
+                .requireSuccess();
+        Set<JsonNode> rows = readRows(file);
+        assertThat(rows).isNotEmpty();
+        return rows;
     }
 
     /** Returns the rows between an export's header and its trailer, without the timestamps that a copy renews. */
@@ -155,10 +200,10 @@ class UpgradeTest {
                 && status.get("delta_row_count").asLong() == 0;
     }
 
-    private void extractArchive(String resource) throws IOException {
+    private static void extractArchive(String resource, Path outputDirectory) throws IOException {
         try (ZipInputStream archive = new ZipInputStream(UpgradeTest.class.getResourceAsStream(resource))) {
             for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
-                Path path = directory.resolve(entry.getName());
+                Path path = outputDirectory.resolve(entry.getName());
                 if (entry.isDirectory()) {
                     Files.createDirectories(path);
                 } else {
@@ -195,7 +240,14 @@ class UpgradeTest {
                     expected.remove(List.of("through_ts", "epoch_id"));
                 }
                 ObjectNode actual = (ObjectNode) JsonMapper.shared().readTree(response.body());
-                actual.path("collections").forEach(collection -> ((ObjectNode) collection).remove("identity_ts"));
+                for (JsonNode collection : actual.path("collections")) {
+                    assertThat(((ObjectNode) collection).remove("identity_ts"))
+                            .as(collection::toString)
+                            .isEqualTo(
+                                    collection.has("published_ts")
+                                            ? collection.get("published_ts")
+                                            : collection.get("created_ts"));
+                }
                 assertThat(actual.retain(expected.propertyNames()).equals(expected))
                         .as(() -> exchange.get("path") + " " + body + " returned " + actual + ", expected " + expected)
                         .isTrue();

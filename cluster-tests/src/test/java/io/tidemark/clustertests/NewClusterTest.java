@@ -9,6 +9,7 @@ import io.tidemark.client.Document;
 import io.tidemark.client.Filter;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
 import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
@@ -67,7 +68,9 @@ class NewClusterTest {
                                 .hasSize(SearchRequest.DEFAULT_LIMIT));
             }
             load.waitForRequests(15);
-            assertThat(load.finishRequests()).as("failed requests").isEmpty();
+            List<TidemarkClientException> failures = load.finishRequests();
+            assertThat(failures).as("the causes of the failures").allMatch(RequestLoad::isCausedByLoad);
+            assertThat(failures).as("failed requests").isEmpty();
         }
     }
 

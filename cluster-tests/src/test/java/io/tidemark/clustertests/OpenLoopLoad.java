@@ -1,5 +1,7 @@
 package io.tidemark.clustertests;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.benchmarks.replay.BoundedExecutor;
 import io.tidemark.benchmarks.replay.Replayer;
 import io.tidemark.client.TidemarkClientException;
@@ -27,6 +29,7 @@ record OpenLoopLoad(Runnable request) {
                 clients.submitTask(() -> answerCount.add(trySendRequest() ? 1 : 0));
             }
         }
+        assertThat(answerCount.sum()).as("the answers of closed-loop clients").isGreaterThan(CAPACITY_CLIENT_COUNT);
         return answerCount.doubleValue() / duration.toSeconds();
     }
 
@@ -55,7 +58,10 @@ record OpenLoopLoad(Runnable request) {
         try {
             request.run();
             return true;
-        } catch (TidemarkClientException _) {
+        } catch (TidemarkClientException failure) {
+            if (!RequestLoad.isCausedByLoad(failure)) {
+                throw failure;
+            }
             return false;
         }
     }

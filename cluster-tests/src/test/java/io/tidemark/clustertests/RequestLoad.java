@@ -18,8 +18,13 @@ import java.util.concurrent.locks.LockSupport;
 final class RequestLoad implements AutoCloseable {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final List<AtomicLong> requestCounts = new ArrayList<>();
-    private final Queue<String> requestFailures = new ConcurrentLinkedQueue<>();
+    private final Queue<TidemarkClientException> requestFailures = new ConcurrentLinkedQueue<>();
     private final Queue<Throwable> otherFailures = new ConcurrentLinkedQueue<>();
+
+    /** Returns whether a lack of capacity alone explains {@code failure}. */
+    static boolean isCausedByLoad(TidemarkClientException failure) {
+        return List.of("overloaded", "deadline_exceeded").contains(failure.getCode());
+    }
 
     /** Starts a thread that pauses for {@code delay} after each response. */
     void addThread(Duration delay, Runnable request) {
@@ -30,7 +35,7 @@ final class RequestLoad implements AutoCloseable {
                 try {
                     sendRequest(request);
                 } catch (TidemarkClientException failure) {
-                    requestFailures.add(failure.toString());
+                    requestFailures.add(failure);
                 } catch (RuntimeException | AssertionError failure) {
                     otherFailures.add(failure);
                 }
@@ -62,7 +67,7 @@ final class RequestLoad implements AutoCloseable {
     }
 
     /** Stops the threads, asserts that no answer was wrong, and returns the errors that requests got. */
-    List<String> finishRequests() {
+    List<TidemarkClientException> finishRequests() {
         close();
         assertThat(otherFailures).as("wrong answers").isEmpty();
         return List.copyOf(requestFailures);

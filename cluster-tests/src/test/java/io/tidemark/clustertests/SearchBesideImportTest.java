@@ -14,6 +14,8 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code benchmarks/fairness} with an import, on a cluster that has at most four cores. */
 @EnabledOnOs(OS.LINUX)
@@ -36,6 +38,13 @@ class SearchBesideImportTest {
                         "--warm-up=10s",
                         "--duration=5s");
 
-        assertThat(command.call()).as("searches beside an import: %s", output).isZero();
+        int exitStatus = command.call();
+
+        JsonNode report =
+                JsonMapper.shared().readTree(output.toString().lines().toList().getLast());
+        JsonNode searches = report.get("trials").get(0).get("searches");
+        assertThat(searches.get("count").asLong()).as("the measured searches").isPositive();
+        assertThat(searches.get("refusals")).as("the refused searches").isEmpty();
+        assertThat(exitStatus).as("searches beside an import: %s", output).isZero();
     }
 }

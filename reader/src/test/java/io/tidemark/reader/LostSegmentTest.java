@@ -20,7 +20,6 @@ import io.tidemark.index.segment.Retention;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.testsupport.ExpectedFailure;
-import io.tidemark.testsupport.Polling;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -118,9 +117,8 @@ class LostSegmentTest extends ReaderFixture {
         long collectionId = cluster.controller.createCollection("later", 3).getId();
         ReaderConnection reader = startLoadingReader(Role.KEYWORD_READER, cluster.listPartitions());
 
-        assertThatCode(() -> Polling.createPoller(Duration.ofSeconds(5), Duration.ofMillis(50))
-                        .until(() ->
-                                readCountFailure(reader, collectionId, 1_000).isEmpty()))
+        assertThatCode(() -> AWAIT.until(
+                        () -> readCountFailure(reader, collectionId, 1_000).isEmpty()))
                 .as("the read of a later collection")
                 .doesNotThrowAnyException();
     }

@@ -230,6 +230,10 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
                                 .setId(id)
                                 .setCommitTs(document.commitTs())
                                 .setText(document.operation().getText())
+                                .setContentBytes(
+                                        request.getFetch().getMeasuresContent()
+                                                ? document.operation().getText().size()
+                                                : 0)
                                 .setAttributes(document.operation().getAttributes())));
             }
         }

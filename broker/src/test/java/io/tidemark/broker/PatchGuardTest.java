@@ -7,6 +7,7 @@ import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.PatchConflictException;
 import io.tidemark.api.proto.AttributeGrowth;
+import io.tidemark.api.proto.CollectionLag;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.broker.admission.LargeRequestParser;
@@ -18,6 +19,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +43,42 @@ class PatchGuardTest extends BrokerFixture {
                 .contains("'t-1'", "200000");
         assertThat(log.changes).hasSize(2);
         sendPatch("b", 1, 30_000).requireSuccess();
+    }
+
+    @Test
+    void oversizedPatchWithAnOutdatedConditionDoesNotRefuseItsRequest() {
+        long outdatedTs = log.getLatestTs();
+        sendPatch("b", LARGE_ARRAY, 30_000).requireSuccess();
+        LongFunction<Response> patchSender = ifCommitTs -> sendRequest(
+                "POST",
+                TICKETS + "/write",
+                Map.of(
+                        "patches",
+                        List.of(Map.of("id", "t-1", "attributes", Map.of("c", 1), "if_commit_ts", ifCommitTs))));
+
+        patchSender.apply(log.getLatestTs()).requireError(400, "invalid_request");
+        patchSender.apply(outdatedTs).requireSuccess();
+    }
+
+    /** The vector lane lags, so no credits return. Small patches of small documents would have credits for a thousand. */
+    @Test
+    void patchTakesCreditsForTheTextOfItsDocument() {
+        writeDocuments(List.of(Map.of("id", "t-1", "text", " ".repeat(300_000))));
+        long collectionId = controller.findCollection("tickets").getId();
+        List<CollectionLag> lags = ALL_PARTITIONS.stream()
+                .map(partition -> CollectionLag.newBuilder()
+                        .setPartition(partition)
+                        .setCollectionId(collectionId)
+                        .setAppliedTs(1)
+                        .build())
+                .toList();
+        vectorReaders.forEach(reader -> reader.collectionLags = lags);
+
+        assertThat(IntStream.range(0, 100)
+                        .map(value -> sendPatch("b", value, 2_000).status())
+                        .anyMatch(status -> status == 429))
+                .as("a refusal for lack of credits")
+                .isTrue();
     }
 
     @Test

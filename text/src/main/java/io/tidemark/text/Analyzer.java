@@ -3,7 +3,6 @@ package io.tidemark.text;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.AnalyzerRevisions;
 import io.tidemark.api.proto.AnalyzerKind;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,8 +11,6 @@ import org.apache.lucene.util.BitUtil;
 /** Splits text into normalized tokens. A malformed byte sequence separates tokens. ASCII text does not load ICU. */
 public final class Analyzer {
     private static final int REUSED_BUFFER_BYTES = 4096;
-    private static final int MAX_LIGATURE_EXPANSION_BYTES = 30;
-    private static final long NON_ASCII_BITS = 0x8080808080808080L;
     private static final ThreadLocal<byte[]> BUFFERS = ThreadLocal.withInitial(() -> new byte[REUSED_BUFFER_BYTES]);
 
     private Analyzer() {}
@@ -65,21 +62,14 @@ public final class Analyzer {
         return List.copyOf(new LinkedHashSet<>(listTokens(AnalyzerKind.STANDARD, utf8)));
     }
 
-    /**
-     * Returns the bytes that normalization adds to {@code utf8} for the ligatures U+FDFA and U+FDFB, which stand for whole
-     * phrases. It is an upper bound that counts all of U+FDC0 to U+FDFF.
-     */
+    /** Returns an upper bound of the bytes that normalization adds to {@code utf8}. One character can stand for a whole phrase. */
     public static long estimateExpansionBytes(ByteString utf8) {
-        ByteBuffer bytes = utf8.asReadOnlyByteBuffer();
-        long ligatureCount = 0;
-        for (int offset = bytes.position(); offset + 1 < bytes.limit(); offset++) {
-            if (offset + Long.BYTES <= bytes.limit() && (bytes.getLong(offset) & NON_ASCII_BITS) == 0) {
-                offset += Long.BYTES - 1;
-            } else if (bytes.get(offset) == (byte) 0xEF && bytes.get(offset + 1) == (byte) 0xB7) {
-                ligatureCount++;
-            }
-        }
-        return ligatureCount * MAX_LIGATURE_EXPANSION_BYTES;
+        String text = utf8.toStringUtf8();
+        return text.length() == utf8.size()
+                ? 0
+                : text.codePoints()
+                        .mapToLong(CharacterExpansion::countAddedBytes)
+                        .sum();
     }
 
     /** Converts a token of {@link #splitText} to the token that {@code analyzer} indexes. */

@@ -37,12 +37,9 @@ public final class LargeRequestParser {
 
     private static final int THREAD_COUNT = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
     private static final CollectionSemaphores<String> COLLECTION_PERMITS = new CollectionSemaphores<>(THREAD_COUNT);
-    private static final Executor THREADS =
-            Executors.newFixedThreadPool(THREAD_COUNT, BackgroundThreads.createLongTaskFactory("large-request-"));
+    private static final Executor THREADS = createParserPool("large-request-");
 
-    /** One more thread than a collection's permits, so that one collection's queries delay no other's. */
-    private static final Executor TEXT_THREADS =
-            Executors.newFixedThreadPool(THREAD_COUNT + 1, BackgroundThreads.createLongTaskFactory("large-query-"));
+    private static final Executor TEXT_THREADS = createParserPool("large-query-");
 
     private static final CollectionSemaphores<String> TEXT_PERMITS = new CollectionSemaphores<>(THREAD_COUNT);
 
@@ -55,8 +52,7 @@ public final class LargeRequestParser {
     /** Writes have their own threads, so that an import delays no large search. */
     private static final CollectionSemaphores<String> WRITE_PERMITS = new CollectionSemaphores<>(THREAD_COUNT);
 
-    private static final Executor WRITE_THREADS =
-            Executors.newFixedThreadPool(THREAD_COUNT, BackgroundThreads.createLongTaskFactory("large-write-"));
+    private static final Executor WRITE_THREADS = createParserPool("large-write-");
 
     /** Separate from the other permits, because a patch waits for one while it may hold a permit for large responses. */
     private static final CollectionSemaphores<String> PATCH_PERMITS = new CollectionSemaphores<>(THREAD_COUNT);
@@ -64,6 +60,11 @@ public final class LargeRequestParser {
     private static final CollectionSemaphores<String> FACET_PERMITS = new CollectionSemaphores<>(2 * THREAD_COUNT);
 
     private LargeRequestParser() {}
+
+    /** It has one more thread than a collection has permits, so that one collection's requests delay no other's. */
+    private static Executor createParserPool(String namePrefix) {
+        return Executors.newFixedThreadPool(THREAD_COUNT + 1, BackgroundThreads.createLongTaskFactory(namePrefix));
+    }
 
     /**
      * Returns the result of {@code parser}, or throws {@code overloaded} if its collection's other tasks keep it from starting.

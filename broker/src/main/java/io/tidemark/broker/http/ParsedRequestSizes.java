@@ -7,6 +7,7 @@ import io.tidemark.broker.search.FieldSelection;
 import io.tidemark.broker.search.GetRequest;
 import io.tidemark.broker.search.SearchRequest;
 import io.tidemark.broker.write.WriteRequest;
+import io.tidemark.text.Analyzer;
 import java.util.List;
 
 /** Estimates the heap of a request's objects without their strings' contents, which {@link BodyReader} has reserved. */
@@ -19,7 +20,7 @@ public final class ParsedRequestSizes {
 
     private static final long CONDITION_BYTES = 2 * VALUE_BYTES;
 
-    /** A phrase keeps a byte string of 48 bytes for each word, which can be one letter and a space. */
+    /** A phrase keeps a byte string of 48 bytes for each word, which can be one letter and a space after normalization. */
     private static final long BYTES_PER_QUERY_BYTE = 24;
 
     private ParsedRequestSizes() {}
@@ -42,9 +43,10 @@ public final class ParsedRequestSizes {
         for (List<String> group : request.syntax().synonyms()) {
             valueCount += 1 + group.size();
         }
-        long sizeBytes = BYTES_PER_QUERY_BYTE * request.query().size()
-                + VALUE_BYTES * valueCount
-                + (filter == null ? 0 : estimateFilterBytes(filter));
+        long sizeBytes =
+                BYTES_PER_QUERY_BYTE * (request.query().size() + Analyzer.estimateExpansionBytes(request.query()))
+                        + VALUE_BYTES * valueCount
+                        + (filter == null ? 0 : estimateFilterBytes(filter));
         for (Boost boost : request.reranking().boosts()) {
             sizeBytes += switch (boost) {
                 case Boost.Decay _ -> VALUE_BYTES;

@@ -24,12 +24,14 @@ import java.util.function.ToLongBiFunction;
  *
  * @param searchedFieldMask readers send no other text field, whatever {@code fields} selects
  * @param includesDeleted if true, a deleted id with a version counts as a live document
+ * @param measuresContent if true, each document has {@code content_bytes}
  */
 record DocumentFetcher(
         SnapshotRead read,
         FieldSelection fields,
         int searchedFieldMask,
         boolean includesDeleted,
+        boolean measuresContent,
         List<Filter> testedFilters) {
     /** The objects of a stored document, without the contents of its fields. */
     static final long DOCUMENT_OVERHEAD_BYTES = 192;
@@ -52,7 +54,7 @@ record DocumentFetcher(
     private record PendingBatch(PendingQuery query, List<ByteString> ids, int partitionCount) {}
 
     DocumentFetcher(SnapshotRead read, FieldSelection fields, int searchedFieldMask) {
-        this(read, fields, searchedFieldMask, /* includesDeleted= */ false, List.of());
+        this(read, fields, searchedFieldMask, /* includesDeleted= */ false, /* measuresContent= */ false, List.of());
     }
 
     /** Returns the live documents among the distinct {@code ids}, in that order. */
@@ -141,6 +143,7 @@ record DocumentFetcher(
         FetchRequest.Builder request = FetchRequest.newBuilder()
                 .setMaxBytes(maxBytes)
                 .setIncludesDeleted(includesDeleted)
+                .setMeasuresContent(measuresContent)
                 .addAllTestedFilters(testedFilters)
                 .setOmitsText(!fields.hasAllText() && textFieldMask == 0)
                 .setTextFieldMask(textFieldMask)

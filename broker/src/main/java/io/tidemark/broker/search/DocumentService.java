@@ -50,7 +50,7 @@ public final class DocumentService {
     }
 
     /**
-     * Passes the live documents among {@code ids}, without text or vector, to {@code visitor} on behalf of a write.
+     * Passes the live documents among {@code ids}, with only the size of their text and vector, to {@code visitor} on behalf of a write.
      * Returns the snapshot's timestamp.
      */
     public long visitAttributes(
@@ -60,7 +60,18 @@ public final class DocumentService {
             Deadline deadline,
             Consumer<StoredDocument> visitor) {
         return visitDocuments(
-                name, ids, snapshot, deadline, read -> read.createFetcher(FieldSelection.ATTRIBUTES), visitor);
+                name,
+                ids,
+                snapshot,
+                deadline,
+                read -> new DocumentFetcher(
+                        read,
+                        FieldSelection.ATTRIBUTES,
+                        TextFields.ALL_FIELDS,
+                        /* includesDeleted= */ false,
+                        /* measuresContent= */ true,
+                        List.of()),
+                visitor);
     }
 
     /** Passes the live documents among {@code ids}, and the deleted ids that have a version, to {@code visitor}. */
@@ -76,7 +87,12 @@ public final class DocumentService {
                 snapshot,
                 deadline,
                 read -> new DocumentFetcher(
-                        read, FieldSelection.ALL, TextFields.ALL_FIELDS, /* includesDeleted= */ true, List.of()),
+                        read,
+                        FieldSelection.ALL,
+                        TextFields.ALL_FIELDS,
+                        /* includesDeleted= */ true,
+                        /* measuresContent= */ false,
+                        List.of()),
                 visitor);
     }
 

@@ -35,6 +35,7 @@ final class HitAttributes {
                 new FieldSelection(false, Set.of(), false, names, false),
                 TextFields.ALL_FIELDS,
                 /* includesDeleted= */ false,
+                /* measuresContent= */ false,
                 filters);
     }
 

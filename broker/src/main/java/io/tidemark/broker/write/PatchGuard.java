@@ -2,11 +2,13 @@ package io.tidemark.broker.write;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.AttributePatches;
+import io.tidemark.api.CopiedRows;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.log.PatchConflictException;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.OperationOrBuilder;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
@@ -29,10 +31,10 @@ public record PatchGuard(
         ClusterView view, CollectionService collections, WriteService writes, DocumentService documents) {
     /** As {@link WriteService#commitWrite}. Only a request with patches needs a reader. */
     public long commitWrite(String name, WriteRequest request, Deadline deadline, Reservation memory) {
-        Map<ByteString, ByteString> patchesById = new LinkedHashMap<>();
+        Map<ByteString, OperationOrBuilder> patchesById = new LinkedHashMap<>();
         for (Operation.Builder operation : request.operations()) {
             if (operation.getIsPatch()) {
-                patchesById.put(operation.getId(), operation.getAttributes());
+                patchesById.put(operation.getId(), operation);
             }
         }
         if (patchesById.isEmpty()) {
@@ -42,7 +44,7 @@ public record PatchGuard(
         while (true) {
             patched.checkLimits();
             PatchCheck check = new PatchCheck(
-                    patched.snapshotTs, patched.maxResultSize, patched.attributeBytes / patchesById.size());
+                    patched.snapshotTs, patched.maxResultSize, patched.documentBytes / patchesById.size());
             try {
                 return writes.commitWrite(name, request, check, deadline);
             } catch (PatchConflictException e) {
@@ -63,17 +65,18 @@ public record PatchGuard(
     /** The documents that one request patches. */
     private final class PatchedDocuments {
         private final String name;
-        private final Map<ByteString, ByteString> patchesById;
+        private final Map<ByteString, OperationOrBuilder> patchesById;
         private final Deadline deadline;
         private final Reservation memory;
         private int reservedBytes;
         /** Of all documents in the latest read. */
-        private long attributeBytes;
+        private long documentBytes;
 
         private int maxResultSize;
         private long snapshotTs;
 
-        PatchedDocuments(String name, Map<ByteString, ByteString> patchesById, Deadline deadline, Reservation memory) {
+        PatchedDocuments(
+                String name, Map<ByteString, OperationOrBuilder> patchesById, Deadline deadline, Reservation memory) {
             this.name = name;
             this.patchesById = patchesById;
             this.deadline = deadline;
@@ -96,7 +99,7 @@ public record PatchGuard(
 
         private List<ByteString> listOversizedIds() {
             List<ByteString> oversizedIds = new ArrayList<>();
-            attributeBytes = 0;
+            documentBytes = 0;
             maxResultSize = 0;
             try {
                 SnapshotRequest snapshot =
@@ -122,10 +125,14 @@ public record PatchGuard(
             ByteString attributes = document.getAttributes();
             int missingBytes = Math.max(0, attributes.size() - reservedBytes);
             reservedBytes += missingBytes;
-            attributeBytes += attributes.size();
+            documentBytes += (long) attributes.size() + document.getContentBytes();
             memory.reserveBytes(missingBytes, deadline);
-            if (PatchCheck.isLarge(attributes)) {
-                ByteString patch = Objects.requireNonNull(patchesById.get(document.getId()));
+            OperationOrBuilder operation = Objects.requireNonNull(patchesById.get(document.getId()));
+            // A document's commit_ts only rises, so such a patch never applies.
+            boolean isOutdated =
+                    operation.hasIfCommitTs() && operation.getIfCommitTs() < CopiedRows.getClientCommitTs(document);
+            if (PatchCheck.isLarge(attributes) && !isOutdated) {
+                ByteString patch = operation.getAttributes();
                 int resultSize = LargeRequestParser.measurePatch(
                         name,
                         deadline,

@@ -13,7 +13,7 @@ record WriteCost(WriteFlow flow, Map<Integer, Long> bytesByPartition) {
     /** The key lookup and the row of an operation, which even a delete has. */
     private static final long OPERATION_BYTES = 128;
 
-    /** @param patchedRowBytes the mean size of the stored attributes that a patch rewrites */
+    /** @param patchedRowBytes the mean size of the stored documents, which a patch indexes again */
     static WriteCost fromRecord(WriteRecord record, long patchedRowBytes) {
         Map<Integer, Long> bytesByPartition = new HashMap<>();
         long totalBytes = 0;

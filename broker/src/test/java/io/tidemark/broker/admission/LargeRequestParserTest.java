@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.broker.http.BodyParser.ParserExecutor;
 import io.tidemark.query.Deadline;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class LargeRequestParserTest {
     private final Deadline deadline = Deadline.startNow(600_000);
@@ -48,23 +52,27 @@ class LargeRequestParserTest {
         }
     }
 
-    @Test
-    void oneCollectionsQueriesLeaveAThreadForTheOthers() throws InterruptedException {
+    static List<ParserExecutor> listParsers() {
+        return List.of(LargeRequestParser::parseText, LargeRequestParser::parseJson, LargeRequestParser::parseWrite);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listParsers")
+    void oneCollectionLeavesAThreadForTheOthers(ParserExecutor parser) throws InterruptedException {
         int permitCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
         CountDownLatch started = new CountDownLatch(permitCount);
         CompletableFuture<Boolean> release = new CompletableFuture<>();
         for (int count = 0; count < permitCount; count++) {
-            Thread.startVirtualThread(() -> LargeRequestParser.parseText("busy", 1 << 20, deadline, () -> {
+            Thread.startVirtualThread(() -> parser.runTask("busy", 1 << 20, deadline, () -> {
                 started.countDown();
                 return release.join();
             }));
         }
         try {
             started.await();
-            assertThat(LargeRequestParser.parseText("other", 1 << 20, Deadline.startNow(10_000), () -> true))
+            assertThat(parser.runTask("other", 1 << 20, Deadline.startNow(10_000), () -> true))
                     .isTrue();
-            assertThatThrownBy(() -> LargeRequestParser.parseText(
-                            "busy~0000000000000001", 1 << 20, Deadline.startNow(1), () -> true))
+            assertThatThrownBy(() -> parser.runTask("busy~0000000000000001", 1 << 20, Deadline.startNow(1), () -> true))
                     .hasMessageContaining("too many large requests");
         } finally {
             release.complete(true);

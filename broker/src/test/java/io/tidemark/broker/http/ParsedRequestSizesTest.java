@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ParsedRequestSizesTest {
     /** A string and a reference to it. */
@@ -51,6 +53,16 @@ class ParsedRequestSizesTest {
 
         assertThat(ParsedRequestSizes.estimateSearchBytes(ReadParser.parseSearch(body.getBytes(UTF_8))))
                 .isGreaterThanOrEqualTo(2_000 * MIN_ELEMENT_BYTES);
+    }
+
+    /** NFKC expands these to six kana, four Arabic words and four kanji. */
+    @ParameterizedTest
+    @CsvSource({"\u3316, 6", "\uFDFA, 4", "\u337F, 4"})
+    void countsTheTokensThatNormalizationAdds(String character, int tokenCount) {
+        String body = "{\"query\": \"" + character.repeat(1_000) + "\"}";
+
+        assertThat(ParsedRequestSizes.estimateSearchBytes(ReadParser.parseSearch(body.getBytes(UTF_8))))
+                .isGreaterThanOrEqualTo(1_000 * tokenCount * MIN_ELEMENT_BYTES);
     }
 
     /** A {@link ParsedQuery} is counted by the size of its text. */

@@ -12,18 +12,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * The write requests of one collection that its partition has passed but not applied, from a large one on. The monitor of
  * {@link PartitionState} guards it; the public methods need no lock.
+ *
+ * <p>It has no size limit, because refusing a request would stop the partition's other collections. Like the runs that replace it,
+ * it is bounded by the brokers' limits on the delta and on the disk space.
  */
 public final class CollectionBacklog {
-    /** Brokers hold a collection's writes long before this, unless another replica keeps up. */
-    private static final long MAX_WAITING_BYTES = 256 << 20;
-
     private final long collectionId;
     private final Deque<MutationFile> files = new ArrayDeque<>();
     private final AtomicBoolean isScheduled = new AtomicBoolean();
     private volatile long appliedTs;
-    /** The size of the requests behind those that are applied next. */
-    private long waitingBytes;
-
     private volatile long mutationCount;
 
     CollectionBacklog(long collectionId, long appliedTs) {
@@ -59,17 +56,13 @@ public final class CollectionBacklog {
 
     /** After an exception, the call can be repeated. */
     void appendRequest(List<Mutation> request, Path directory) throws IOException {
-        if (waitingBytes > MAX_WAITING_BYTES) {
-            throw new IOException(
-                    "The backlog of collection " + collectionId + " exceeds " + MAX_WAITING_BYTES + " bytes");
-        }
         if (files.isEmpty() || files.getLast().isFrozen()) {
             Path path = Files.createDirectories(directory).resolve(PartitionState.createSourceName() + ".backlog");
             files.add(new MutationFile(path, request));
         } else {
             files.getLast().appendRequest(request);
         }
-        updateTotals();
+        updateMutationCount();
     }
 
     boolean isEmpty() {
@@ -82,7 +75,7 @@ public final class CollectionBacklog {
 
     void removeFirstFile() {
         files.removeFirst().deleteFile();
-        updateTotals();
+        updateMutationCount();
     }
 
     /** Returns the timestamp through which no request waits here. */
@@ -94,9 +87,7 @@ public final class CollectionBacklog {
         files.forEach(MutationFile::deleteFile);
     }
 
-    private void updateTotals() {
-        waitingBytes =
-                files.stream().skip(1).mapToLong(MutationFile::getSizeBytes).sum();
+    private void updateMutationCount() {
         mutationCount = files.stream().mapToLong(MutationFile::getMutationCount).sum();
     }
 }

@@ -95,10 +95,6 @@ final class MutationFile {
         return firstTs;
     }
 
-    int getSizeBytes() {
-        return sizeBytes;
-    }
-
     int getMutationCount() {
         return mutationCount;
     }

@@ -101,7 +101,7 @@ public final class PartitionIndex implements AutoCloseable {
     /** @param deferredCollectionIds the collections whose requests count as large */
     public void applyMutations(List<Mutation> mutations, long throughTs, Set<Long> deferredCollectionIds)
             throws IOException {
-        // A backlog whose task has failed may be too full to append to.
+        // A failed task is repeated even if the next append fails, because its run frees the files of its backlog.
         backlogApplier.scheduleTasks();
         synchronized (applyLock) {
             // After a failed seal, a repeated call must not add another head.

@@ -111,6 +111,7 @@ public final class PartitionSnapshot implements AutoCloseable {
                                         ? ByteString.EMPTY
                                         : TextFields.selectFields(stored.getText(row), fields.getTextFieldMask()))
                         .setVector(fields.getOmitsVector() ? ByteString.EMPTY : stored.getVector(row))
+                        .setContentBytes(fields.getMeasuresContent() ? stored.getSizeBytes(row) : 0)
                         .setAttributes(CopiedRows.removePrefix(attributes))
                         .setOriginalCommitTs(CopiedRows.getOriginalCommitTs(attributes))
                         .build();

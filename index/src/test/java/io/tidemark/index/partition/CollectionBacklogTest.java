@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.FetchRequest;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.StoredDocument;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -78,7 +80,8 @@ class CollectionBacklogTest {
     static List<Operation.Builder> listUpsertsWithShortText() {
         return List.of(
                 Operation.newBuilder().setVector(ByteString.copyFrom(new byte[17 << 10])),
-                Operation.newBuilder().setText(ByteString.copyFromUtf8("ligature \uFDFA".repeat(512))));
+                Operation.newBuilder().setText(ByteString.copyFromUtf8("ligature \uFDFA".repeat(512))),
+                Operation.newBuilder().setText(ByteString.copyFromUtf8("\u3316".repeat(512))));
     }
 
     @ParameterizedTest
@@ -101,6 +104,36 @@ class CollectionBacklogTest {
 
         assertThat(index.getAppliedTs(LARGE)).isEqualTo(1);
         assertThat(index.getAppliedTs(NEIGHBOUR)).isEqualTo(2);
+    }
+
+    @Test
+    void fetchMeasuresTheContentThatAPatchIndexesAgain() {
+        FetchRequest request = FetchRequest.newBuilder()
+                .setOmitsText(true)
+                .setOmitsVector(true)
+                .setMeasuresContent(true)
+                .build();
+        try (PartitionSnapshot snapshot = index.acquireSnapshot(1)) {
+            assertThat(snapshot.fetchDocument(LARGE, ByteString.copyFromUtf8("d0"), request))
+                    .extracting(StoredDocument::getContentBytes)
+                    .isEqualTo(12 << 10);
+        }
+    }
+
+    /** Each broker admits two such requests before the reader has applied one. */
+    @Test
+    void requestsOfManyBrokersDoNotStopThePartition() throws IOException {
+        Operation upsert = Operation.newBuilder()
+                .setId(ByteString.copyFromUtf8("new"))
+                .setText(ByteString.copyFrom(new byte[16 << 20]))
+                .build();
+        for (long commitTs = 2; commitTs <= 21; commitTs++) {
+            index.applyMutations(List.of(new Mutation(commitTs, LARGE, upsert)), commitTs);
+        }
+        fixture.log.add(RandomData.createUpsert(random, 22, NEIGHBOUR, "d0"));
+        index.applyMutations(fixture.log, 22);
+
+        verifySnapshot(NEIGHBOUR, 22);
     }
 
     @Test

@@ -35,6 +35,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
                         task.run();
                     } catch (RuntimeException e) {
                         LOGGER.error("A timer task of the query path failed", e);
+                    } catch (Error e) {
+                        // The executor would keep it in a future that nobody reads.
+                        Thread.currentThread()
+                                .getUncaughtExceptionHandler()
+                                .uncaughtException(Thread.currentThread(), e);
                     }
                 },
                 delayNanos,

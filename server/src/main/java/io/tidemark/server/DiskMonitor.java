@@ -1,5 +1,6 @@
 package io.tidemark.server;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.DiskReport;
@@ -37,6 +38,7 @@ final class DiskMonitor {
             Role.KEYWORD_READER, "keyword-reader/runs",
             Role.VECTOR_READER, "vector-reader/runs");
 
+    private final RateLimiter warningRate = RateLimiter.create(1.0 / 60);
     private final NodeConfig config;
     private final EventLoop loop = new EventLoop("disk-monitor");
     private final Map<Path, DiskSpace> disksByDirectory = new LinkedHashMap<>();
@@ -93,7 +95,9 @@ final class DiskMonitor {
                 reserve.claimSpace(0);
             }
         } catch (IOException failure) {
-            LOG.debug("Cannot maintain the disk reserve; retrying", failure);
+            if (warningRate.tryAcquire()) {
+                LOG.warn("Cannot maintain the disk reserve; retrying: {}", failure.toString());
+            }
         }
         reports = disksByDirectory.entrySet().stream()
                 .filter(entry -> entry.getValue().minFreeBytes() > 0)

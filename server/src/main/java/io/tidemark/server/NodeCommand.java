@@ -1,5 +1,6 @@
 package io.tidemark.server;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.controller.ControllerAddresses;
 import io.tidemark.node.EventLoop;
@@ -109,7 +110,9 @@ public final class NodeCommand implements Callable<Integer> {
         ProcessExit.installHandlers();
         try (DataDirectory _ = DataDirectory.lockDirectory(config.dataDirectory());
                 EventLoop lockMonitor = new EventLoop("lock-monitor")) {
-            lockMonitor.repeatTask(() -> haltIfLockLost(config.dataDirectory()), LOCK_CHECK_INTERVAL_MICROS);
+            RateLimiter warningRate = RateLimiter.create(1.0 / 60);
+            lockMonitor.repeatTask(
+                    () -> haltIfLockLost(config.dataDirectory(), warningRate), LOCK_CHECK_INTERVAL_MICROS);
             LOG.info(
                     "Starting {} with pid {}",
                     config.name(),
@@ -128,13 +131,15 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     /** Without the lock every write fails, and the roles would retry forever. */
-    private static void haltIfLockLost(Path directory) {
+    private static void haltIfLockLost(Path directory, RateLimiter warningRate) {
         try {
             LockedDirectories.checkLock(directory);
         } catch (LockedDirectories.LostLockException failure) {
             ProcessExit.haltProcess(failure);
         } catch (IOException failure) {
-            LOG.debug("Cannot read the lock file of {}; retrying", directory, failure);
+            if (warningRate.tryAcquire()) {
+                LOG.warn("Cannot read the lock file of {}; retrying: {}", directory, failure.toString());
+            }
         }
     }
 

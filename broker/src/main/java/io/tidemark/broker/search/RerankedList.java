@@ -170,7 +170,7 @@ final class RerankedList {
     }
 
     /** Passes the indexes of {@code documents} to {@code offer} until {@code collapsed} is complete, and reserves its growth. */
-    private void fillList(CollapsedHits collapsed, List<StoredDocument> documents, IntConsumer offer) {
+    void fillList(CollapsedHits collapsed, List<StoredDocument> documents, IntConsumer offer) {
         long previousBytes = collapsed.estimateHeapBytes();
         read.visitAttributes(documents, index -> {
             offer.accept(index);

@@ -1,5 +1,6 @@
 package io.tidemark.indexer.flush;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Role;
@@ -35,6 +36,7 @@ public final class FlushMonitor {
     private final long flushIntervalMicros;
     private final long timeoutMicros;
     private final TaskActivity activity = new TaskActivity();
+    private final RateLimiter warningRate = RateLimiter.create(1.0 / 60);
 
     // Guarded by this.
     private final Map<Integer, NextFlush> nextFlushes = new HashMap<>();
@@ -175,7 +177,9 @@ public final class FlushMonitor {
         try {
             probe.run();
         } catch (IOException e) {
-            LOG.debug("The indexer still cannot flush", e);
+            if (warningRate.tryAcquire()) {
+                LOG.warn("The indexer still cannot flush: {}", e.toString());
+            }
             return;
         }
         LOG.info("The indexer's disk, the object store and the log work again");

@@ -83,6 +83,6 @@ public final class LogRangeReader implements LogClient.LogConsumer {
 
     @Override
     public void handleFailure(TidemarkException failure) {
-        completion.completeExceptionally(failure);
+        completion.completeExceptionally(new IOException(failure));
     }
 }

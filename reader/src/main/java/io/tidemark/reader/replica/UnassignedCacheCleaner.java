@@ -15,12 +15,15 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the segment directories of partitions without a replica. They may have the last copy of a damaged object, so
  * those copies are uploaded first. Confined to the supervisor.
  */
 final class UnassignedCacheCleaner {
+    private static final Logger LOG = LoggerFactory.getLogger(UnassignedCacheCleaner.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
     private final Path segmentDirectory;
@@ -73,11 +76,15 @@ final class UnassignedCacheCleaner {
     }
 
     /** Returns those of {@code directories} that can repair nothing more. */
-    private List<Path> releaseDirectories(List<Path> directories, boolean readsObjects)
-            throws IOException, InterruptedException {
+    private List<Path> releaseDirectories(List<Path> directories, boolean readsObjects) throws InterruptedException {
         List<Path> released = new ArrayList<>(directories);
-        LastCopies.uploadLastCopies(directories, controller, store, readsObjects)
-                .forEach(file -> released.remove(file.getParent()));
+        try {
+            LastCopies.uploadLastCopies(directories, controller, store, readsObjects)
+                    .forEach(file -> released.remove(file.getParent()));
+        } catch (IOException | RuntimeException | Error e) {
+            LOG.warn("Keeping the caches of {} unassigned partitions; retrying: {}", directories.size(), e.toString());
+            released.clear();
+        }
         if (released.isEmpty()) {
             Thread.sleep(RETRY_DELAY);
         }

@@ -46,6 +46,7 @@ public final class RollbackGuard implements AutoCloseable {
     private final LastWriteFile file;
     private final LastCutFile cutFile;
     private final RateLimiter warningRate = RateLimiter.create(0.1);
+    private final RateLimiter storeWarningRate = RateLimiter.create(1.0 / 60);
     private final CountDownLatch firstStoreCheck = new CountDownLatch(1);
     private final Thread storeChecker =
             Thread.ofPlatform().name("rollback-check").daemon().unstarted(this::repeatStoreCheck);
@@ -177,7 +178,12 @@ public final class RollbackGuard implements AutoCloseable {
             }
             return true;
         } catch (IOException | ExecutionException | IllegalArgumentException failure) {
-            LOG.debug("Cannot compare --object-store {} with the controllers", config.objectStore(), failure);
+            if (storeWarningRate.tryAcquire()) {
+                LOG.warn(
+                        "Cannot compare --object-store {} with the controllers: {}",
+                        config.objectStore(),
+                        failure.toString());
+            }
             return false;
         }
     }

@@ -2,8 +2,11 @@ package io.tidemark.raft;
 
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMembership;
+import io.tidemark.platform.DurableFiles;
+import io.tidemark.platform.LockedDirectories;
 import io.tidemark.raft.proto.MemberStatus;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.apache.ratis.io.CorruptedFileException;
@@ -17,6 +20,8 @@ import org.slf4j.LoggerFactory;
  */
 final class LogCompleteness implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LogCompleteness.class);
+    /** An empty file that exists while {@link #mayHaveLostEntries()} holds, because a partial copy looks like a complete log. */
+    private static final String INCOMPLETE_FILE_NAME = "incomplete";
 
     private final Path directory;
     private final KnownMembership membership;
@@ -55,7 +60,7 @@ final class LogCompleteness implements AutoCloseable {
     }
 
     /** @param status that of the repaired log, before it has received any entry */
-    void recordStart(MemberStatus status) {
+    void recordStart(MemberStatus status) throws IOException {
         boolean isDamaged = entryBeforeStart.isMissingFromLog(status.getLastEntryTerm(), status.getLastEntryIndex());
         if (isDamaged) {
             LOG.error(
@@ -63,7 +68,12 @@ final class LogCompleteness implements AutoCloseable {
                     directory,
                     describeGap(status.getLastEntryIndex(), entryBeforeStart.index()));
         }
-        mayHaveLostEntries = isDamaged || status.getLastEntryIndex() < 0;
+        Path marker = directory.resolve(INCOMPLETE_FILE_NAME);
+        mayHaveLostEntries = isDamaged || status.getLastEntryIndex() < 0 || Files.exists(marker);
+        if (mayHaveLostEntries) {
+            Files.write(marker, new byte[0]);
+            DurableFiles.syncPath(directory);
+        }
     }
 
     /** Call this before the state machine sees the entry, and so before anything is acknowledged. */
@@ -72,13 +82,22 @@ final class LogCompleteness implements AutoCloseable {
         file.recordEntry(new CommittedEntry(term, index), isOnlyEvidence);
     }
 
-    /** Returns true if the member started with an empty or damaged log, and has not caught up since. */
+    /** Returns true if this or an earlier process started with an empty or damaged log, and none has caught up since. */
     boolean mayHaveLostEntries() {
         return mayHaveLostEntries;
     }
 
+    /** Needs no fsync: a file that returns only makes an exclusion ask for the operator's consent. */
     void recordCatchUp() {
-        mayHaveLostEntries = false;
+        if (mayHaveLostEntries) {
+            try {
+                LockedDirectories.checkLock(directory);
+                Files.deleteIfExists(directory.resolve(INCOMPLETE_FILE_NAME));
+            } catch (IOException failure) {
+                LOG.warn("Cannot record that {} has caught up: {}", directory, failure.toString());
+            }
+            mayHaveLostEntries = false;
+        }
     }
 
     /** Gives up the member's own evidence, but never the state machine's: others have already acted on those entries. */

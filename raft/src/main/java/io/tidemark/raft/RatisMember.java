@@ -183,6 +183,7 @@ final class RatisMember implements AutoCloseable {
             termFile.loadTerm();
             RatisInternals.allowCacheEviction(division.getRaftLog(), StoredRaftLog.listSegments(logDirectory));
             storageSync.syncAfterStart(context.getConfig().dataDirectory());
+            completeness.recordStart(getStatus());
         } catch (IOException | RuntimeException failure) {
             construction.countDown();
             try (completeness) {
@@ -190,7 +191,6 @@ final class RatisMember implements AutoCloseable {
             }
             throw failure;
         }
-        completeness.recordStart(getStatus());
         stateMachine.restoreLoadedState();
         applyBacklog = new ApplyBacklog(division);
         snapshotInstaller = new SnapshotInstaller(division, stateMachine, configurationFile);
@@ -420,7 +420,11 @@ final class RatisMember implements AutoCloseable {
                 && division.getInfo().getLastAppliedIndex()
                         >= replayEndIndex.accumulateAndGet(commitIndex, Math::min)) {
             livenessExpiryNanos = System.nanoTime() + LIVENESS_TIMEOUT.toNanos();
-            completeness.recordCatchUp();
+            // A new leader's commit index can be below entries that this member had acknowledged.
+            if (completeness.mayHaveLostEntries()
+                    && guard.listMembersAhead(getStatus()).isEmpty()) {
+                completeness.recordCatchUp();
+            }
             long term = request.getLeaderTerm();
             if (followedTerm.getAndSet(term) != term) {
                 LOG.info("Following {} in term {}, caught up through index {}", groupName, term, commitIndex);

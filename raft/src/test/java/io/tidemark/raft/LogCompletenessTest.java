@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import io.tidemark.api.cluster.MembershipChanges;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMembership;
+import io.tidemark.platform.DiskLimits;
+import io.tidemark.platform.DiskSpace;
+import io.tidemark.platform.ReserveFile;
 import io.tidemark.raft.RaftGroupFixture.ListState;
 import io.tidemark.raft.proto.ExcludeMemberRequest;
 import io.tidemark.raft.proto.ExcludeMemberResponse;
@@ -16,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +78,45 @@ class LogCompletenessTest {
             group.appendValue("second");
             group.waitForValues(1, "first", "second");
         }
+    }
+
+    @Test
+    void emptiedMemberThatRestartsDuringItsCopyStillRefusesAnExclusion() throws IOException {
+        try (RaftGroupFixture group = new RaftGroupFixture(root)) {
+            group.appendValue("first");
+            group.appendValue("large" + " ".repeat(RaftMember.LOG_SEGMENT_BYTES));
+            group.waitForValues(1, "first", "large");
+            group.waitForLiveMembers();
+            group.stopNode(1);
+            group.deleteDisk(1);
+            AtomicBoolean isCopyLimited = new AtomicBoolean(true);
+            DiskSpace disk =
+                    new DiskSpace(() -> isCopyLimited.get() && hasEntries(group, 1) ? 0 : 1L << 30, 1L << 30, 64 << 20);
+            DiskLimits.registerDirectory(group.getDirectory(1), disk, new ReserveFile(root.resolve("reserve"), disk));
+            group.startNode(1);
+            AWAIT.alias("a part of the log").until(() -> hasEntries(group, 1));
+            group.stopNodes();
+            isCopyLimited.set(false);
+
+            group.startNode(1);
+            assertThat(excludeMember(group, 1, 2, false).getIncompleteGroupNamesList())
+                    .containsExactly("test");
+
+            group.startNode(0);
+            group.startNode(2);
+            group.waitForValues(1, "first", "large");
+            group.waitForLiveMembers();
+            group.stopNodes();
+            group.startNode(1);
+            ExcludeMemberResponse response = excludeMember(group, 1, 2, false);
+            assertThat(response.getGroupNamesList()).containsExactly("test");
+            assertThat(response.getIncompleteGroupNamesList()).isEmpty();
+        }
+    }
+
+    private static boolean hasEntries(RaftGroupFixture group, int index) {
+        return group.nodes[index] != null
+                && group.getRatisMember(index).getStatus().getLastEntryIndex() >= 0;
     }
 
     /** With {@code isSegmentClosed}, each member moves its directory aside. Otherwise it truncates the entry. */

@@ -11,10 +11,13 @@ import io.tidemark.raft.proto.MemberStatus;
 import io.tidemark.raft.proto.MemberStatusRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +42,8 @@ final class PeerPoller implements Runnable {
     private final BooleanSupplier isLive;
     private final Supplier<MemberStatus> ownStatus;
     private final Set<String> excludedAddresses;
+    /** The last entries in the replies of the latest round. */
+    private final Map<String, TermIndex> repliedEntriesByPeer = new HashMap<>();
 
     /** @param excludedAddresses the thread-safe set of the addresses that the operator has declared gone */
     PeerPoller(
@@ -97,13 +102,7 @@ final class PeerPoller implements Runnable {
             return;
         }
         String gap = completeness.findGap(status.getLastEntryTerm(), status.getLastEntryIndex());
-        if (gap != null && shouldWarn) {
-            LOG.warn(
-                    "This member cannot lead {}: {}. If the group has no leader, start a member that has those entries."
-                            + " If none is left, run `tidemark recover` into a new cluster",
-                    latest.getGroupName(),
-                    gap);
-        }
+        repliedEntriesByPeer.clear();
         Set<String> peersAhead = guard.listMembersAhead(status);
         for (String address : Sets.union(peersAhead, Set.copyOf(listPeers(latest, Memberships.ELECTABLE)))) {
             String failure = pollPeer(address, latest);
@@ -114,6 +113,32 @@ final class PeerPoller implements Runnable {
                         address,
                         failure);
             }
+        }
+        if (gap != null && shouldWarn) {
+            warnOfGap(latest, RecoveryGuard.getLastEntry(status), gap);
+        }
+    }
+
+    /** A member that is behind a peer only lags, or that peer warns. */
+    private void warnOfGap(GroupMembership latest, TermIndex lastEntry, String gap) {
+        if (repliedEntriesByPeer.values().stream().anyMatch(entry -> entry.compareTo(lastEntry) > 0)) {
+            return;
+        }
+        List<String> silentPeers = listPeers(latest, Memberships.ELECTABLE).stream()
+                .filter(address -> !repliedEntriesByPeer.containsKey(address) && !excludedAddresses.contains(address))
+                .toList();
+        if (silentPeers.isEmpty()) {
+            LOG.warn(
+                    "No running member can lead {}: {}. Start a member that has those entries. If none is left, run"
+                            + " `tidemark recover` into a new cluster",
+                    latest.getGroupName(),
+                    gap);
+        } else {
+            LOG.warn(
+                    "This member of {} is behind: {}. Check the nodes {}, which do not reply, and the network",
+                    latest.getGroupName(),
+                    gap,
+                    silentPeers);
         }
     }
 
@@ -195,6 +220,7 @@ final class PeerPoller implements Runnable {
         guard.recordStatus(
                 address,
                 isLost ? status.toBuilder().setTerm(status.getLastEntryTerm()).build() : status);
+        repliedEntriesByPeer.put(address, RecoveryGuard.getLastEntry(status));
         excludedAddresses.remove(address);
         return null;
     }

@@ -66,7 +66,7 @@ final class RecoveryGuard {
                 .keySet());
     }
 
-    private static TermIndex getLastEntry(MemberStatus status) {
+    static TermIndex getLastEntry(MemberStatus status) {
         return TermIndex.valueOf(status.getLastEntryTerm(), status.getLastEntryIndex());
     }
 

@@ -89,8 +89,9 @@ final class GroupSupervisor implements RaftMember {
         int memberId = Memberships.isRemoved(latest, address) ? -1 : Memberships.findMemberId(latest, address);
         RatisMember running = member;
         if (running != null
-                && (running.getMemberId() != memberId
+                && (running.getRun().getMemberId() != memberId
                         || running.hasLeftConfiguration()
+                        || running.needsHigherGeneration()
                         || diskRecovery.needsRestart())) {
             closeMember();
             running = null;

@@ -66,6 +66,7 @@ final class GuardedTransport implements RaftServerRpc {
     private final NodeContext context;
     private final String groupName;
     private final KnownMembership membership;
+    private final MemberRun run;
     private final RecoveryGuard guard;
     private final LogCompleteness completeness;
     private final CheckedRunnable<IOException> candidacyCheck;
@@ -79,6 +80,7 @@ final class GuardedTransport implements RaftServerRpc {
     GuardedTransport(
             NodeContext context,
             KnownMembership membership,
+            MemberRun run,
             RecoveryGuard guard,
             LogCompleteness completeness,
             CheckedRunnable<IOException> candidacyCheck,
@@ -86,6 +88,7 @@ final class GuardedTransport implements RaftServerRpc {
         this.context = context;
         this.groupName = membership.getLatest().getGroupName();
         this.membership = membership;
+        this.run = run;
         this.guard = guard;
         this.completeness = completeness;
         this.candidacyCheck = candidacyCheck;
@@ -256,7 +259,7 @@ final class GuardedTransport implements RaftServerRpc {
             long silentIntervalCount = 0;
             while (true) {
                 try {
-                    return reply.get(LIVENESS_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+                    return checkReply(reply.get(LIVENESS_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
                 } catch (TimeoutException exception) {
                     long latestCount = progressCount.get();
                     silentIntervalCount = latestCount > checkedProgressCount ? 0 : silentIntervalCount + 1;
@@ -346,7 +349,7 @@ final class GuardedTransport implements RaftServerRpc {
             throws IOException {
         String address = getRecipient(header);
         try {
-            return method.apply(createStub(address, timeout), wrapRequest(request))
+            return checkReply(method.apply(createStub(address, timeout), wrapRequest(request)))
                     .getPayload()
                     .toByteArray();
         } catch (StatusRuntimeException exception) {
@@ -368,8 +371,15 @@ final class GuardedTransport implements RaftServerRpc {
         return RatisMessage.newBuilder()
                 .setGroupName(groupName)
                 .setMembership(membership.getLatest())
+                .setGenerations(run.buildGenerations())
                 .setPayload(serializeMessage(request))
                 .build();
+    }
+
+    /** The request's entries or term were stored before it was sent, so a run that registers after this check sees them. */
+    private RatisMessage checkReply(RatisMessage reply) throws IOException {
+        run.checkMessage(reply.getGenerations());
+        return reply;
     }
 
     private IOException createCallFailure(String address, Throwable cause) {

@@ -10,6 +10,7 @@ import io.tidemark.node.NodeContext;
 import io.tidemark.raft.proto.MemberStatus;
 import io.tidemark.raft.proto.MemberStatusRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ final class PeerPoller implements Runnable {
 
     private final NodeContext context;
     private final KnownMembership membership;
+    private final MemberRun run;
     private final RecoveryGuard guard;
     private final LogCompleteness completeness;
     private final BooleanSupplier isLive;
@@ -49,6 +51,7 @@ final class PeerPoller implements Runnable {
     PeerPoller(
             NodeContext context,
             KnownMembership membership,
+            MemberRun run,
             RecoveryGuard guard,
             LogCompleteness completeness,
             BooleanSupplier isLive,
@@ -56,6 +59,7 @@ final class PeerPoller implements Runnable {
             Set<String> excludedAddresses) {
         this.context = context;
         this.membership = membership;
+        this.run = run;
         this.guard = guard;
         this.completeness = completeness;
         this.isLive = isLive;
@@ -201,6 +205,7 @@ final class PeerPoller implements Runnable {
                     .getMemberStatus(MemberStatusRequest.newBuilder()
                             .setGroupName(polled.getGroupName())
                             .setMembership(polled)
+                            .setGenerations(run.buildGenerations())
                             .build());
         } catch (StatusRuntimeException exception) {
             guard.recordFailedRequest(address);
@@ -214,6 +219,11 @@ final class PeerPoller implements Runnable {
             return "has the same --controllers: it has "
                     + Memberships.listAddresses(status.getMembership(), Memberships.ACTIVE) + ", and this node has "
                     + Memberships.listAddresses(polled, Memberships.ACTIVE);
+        }
+        try {
+            run.checkMessage(status.getGenerations());
+        } catch (IOException failure) {
+            return "replies to the latest process (" + failure.getMessage() + ")";
         }
         // No leader calls a lost member, so none would ever reach the term of an election that it began in vain.
         boolean isLost = !listPeers(polled, Memberships.ELECTABLE).contains(address);

@@ -61,8 +61,10 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
         dispatchCall(
                 request,
                 observer,
-                member -> CompletableFuture.completedFuture(wrapReply(member.handleVote(
-                        RequestVoteRequestProto.parseFrom(request.getPayload().toByteArray())))));
+                member -> CompletableFuture.completedFuture(wrapReply(
+                        member,
+                        member.handleVote(RequestVoteRequestProto.parseFrom(
+                                request.getPayload().toByteArray())))));
     }
 
     @Override
@@ -78,11 +80,10 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
     }
 
     private CompletableFuture<RatisMessage> handleAppend(RatisMessage request) {
-        return runHandler(
-                request.getGroupName(),
-                request.getMembership(),
+        return runRatisHandler(
+                request,
                 member -> member.handleAppend(parseAppend(request))
-                        .thenApply(reply -> wrapReply(reply).toBuilder()
+                        .thenApply(reply -> wrapReply(member, reply).toBuilder()
                                 .setIsLeaderUnreachable(member.isLeaderUnreachable())
                                 .setHasDiskSpace(member.hasDiskSpace())
                                 .build()));
@@ -96,9 +97,8 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
     }
 
     private CompletableFuture<Void> handleHeartbeat(RatisMessage request) {
-        return runHandler(
-                request.getGroupName(),
-                request.getMembership(),
+        return runRatisHandler(
+                request,
                 member -> member.handleAppend(parseAppend(request)).thenAccept(reply -> {
                     if (reply.getResult() != AppendResult.SUCCESS || member.isLeaderUnreachable()) {
                         throw new IllegalStateException("The next heartbeat needs a reply");
@@ -112,11 +112,11 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
     }
 
     private CompletableFuture<RatisMessage> handleSnapshotChunk(RatisMessage request) {
-        return runHandler(
-                request.getGroupName(),
-                request.getMembership(),
-                member -> CompletableFuture.completedFuture(
-                        wrapReply(member.handleSnapshot(InstallSnapshotRequestProto.parseFrom(
+        return runRatisHandler(
+                request,
+                member -> CompletableFuture.completedFuture(wrapReply(
+                        member,
+                        member.handleSnapshot(InstallSnapshotRequestProto.parseFrom(
                                 request.getPayload().toByteArray())))));
     }
 
@@ -125,8 +125,9 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
         dispatchCall(
                 request,
                 observer,
-                member -> CompletableFuture.completedFuture(
-                        wrapReply(member.handleTransfer(StartLeaderElectionRequestProto.parseFrom(
+                member -> CompletableFuture.completedFuture(wrapReply(
+                        member,
+                        member.handleTransfer(StartLeaderElectionRequestProto.parseFrom(
                                 request.getPayload().toByteArray())))));
     }
 
@@ -143,11 +144,16 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
         CallStreams.serveCall(
                 isCallerOutdated
                         ? CompletableFuture.completedFuture(status.build())
-                        : runHandler(
-                                request.getGroupName(),
-                                membership,
-                                member -> CompletableFuture.completedFuture(
-                                        status.mergeFrom(member.getStatus()).build())),
+                        : runHandler(request.getGroupName(), membership, member -> {
+                            // Fences the caller's earlier runs first, so that the status has all that they contributed.
+                            // With another membership, the caller's member ids mean other nodes.
+                            if (membership.equals(request.getMembership())) {
+                                member.getRun().recordRequest(request.getGenerations());
+                            }
+                            return CompletableFuture.completedFuture(status.mergeFrom(member.getStatus())
+                                    .setGenerations(member.getRun().buildGenerations())
+                                    .build());
+                        }),
                 observer);
     }
 
@@ -182,14 +188,24 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
         return AppendEntriesRequestProto.parseFrom(input);
     }
 
-    private static RatisMessage wrapReply(MessageLite reply) {
+    private static RatisMessage wrapReply(RatisMember member, MessageLite reply) {
         return RatisMessage.newBuilder()
+                .setGenerations(member.getRun().buildGenerations())
                 .setPayload(GuardedTransport.serializeMessage(reply))
                 .build();
     }
 
     private <T> void dispatchCall(RatisMessage request, StreamObserver<T> observer, Handler<T> handler) {
-        CallStreams.serveCall(runHandler(request.getGroupName(), request.getMembership(), handler), observer);
+        CallStreams.serveCall(runRatisHandler(request, handler), observer);
+    }
+
+    /** The check shares the inbound executor with the status requests, so none comes between it and the handler. */
+    private <T> CompletableFuture<T> runRatisHandler(RatisMessage request, Handler<T> handler) {
+        return runHandler(request.getGroupName(), request.getMembership(), member -> {
+            member.getRun().recordRequest(request.getGenerations());
+            member.getRun().checkMessage(request.getGenerations());
+            return handler.handleCall(member);
+        });
     }
 
     private <T> CompletableFuture<T> runHandler(

@@ -5,7 +5,10 @@ import io.tidemark.api.proto.NodeReport;
 import io.tidemark.node.NodeContext;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.Consumer;
 
 /** Runs each group as a Ratis server in {@code raft/<group name>} of the node's data directory. */
@@ -36,11 +39,21 @@ public final class RatisHost implements RaftHost {
         Path directory = getDirectory(membership.getGroupName());
         ReplayFilter filter = new ReplayFilter(stateMachine);
         FullDiskRecovery recovery = new FullDiskRecovery(directory, failureHandler);
+        // A wrong command line can give this node another member's id at first. Peers must not learn of that run.
+        Map<Integer, ConcurrentMap<Integer, Long>> generationsByOwnId = new ConcurrentHashMap<>();
         GroupSupervisor group = new GroupSupervisor(
                 context,
                 membership,
                 directory,
-                (known, memberId) -> openMember(known, memberId, directory, filter, recovery),
+                (known, memberId) -> openMember(
+                        known,
+                        new MemberRun(
+                                membership.getGroupName(),
+                                memberId,
+                                generationsByOwnId.computeIfAbsent(memberId, _ -> new ConcurrentHashMap<>())),
+                        directory,
+                        filter,
+                        recovery),
                 recovery,
                 failureHandler);
         group.startSupervision();
@@ -67,7 +80,7 @@ public final class RatisHost implements RaftHost {
 
     private RatisMember openMember(
             KnownMembership membership,
-            int memberId,
+            MemberRun run,
             Path directory,
             ReplicatedStateMachine stateMachine,
             FullDiskRecovery recovery)
@@ -79,7 +92,7 @@ public final class RatisHost implements RaftHost {
             if (isSoleCopy) {
                 LogCompleteness.checkSoleCopy(directory, membership.getLatest(), stateMachine);
             }
-            return new RatisMember(context, membership, memberId, excluded, directory, stateMachine, recovery);
+            return new RatisMember(context, membership, run, excluded, directory, stateMachine, recovery);
         } catch (IOException | RuntimeException failure) {
             if (!StorageRepair.isCorruption(failure)) {
                 throw failure;
@@ -92,7 +105,7 @@ public final class RatisHost implements RaftHost {
             CommittedEntry committed = CommittedEntryFile.readEntry(directory);
             StorageRepair.quarantineDirectory(directory, failure);
             CommittedEntryFile.replaceFile(directory, committed);
-            return new RatisMember(context, membership, memberId, excluded, directory, stateMachine, recovery);
+            return new RatisMember(context, membership, run, excluded, directory, stateMachine, recovery);
         }
     }
 }

@@ -80,7 +80,7 @@ final class RatisMember implements AutoCloseable {
 
     private final String groupName;
     private final RaftGroupId groupId;
-    private final int memberId;
+    private final MemberRun run;
     private final KnownMembership membership;
     private final RecoveryGuard guard = new RecoveryGuard();
     private final VoteTimeout voteTimeout = new VoteTimeout();
@@ -110,7 +110,7 @@ final class RatisMember implements AutoCloseable {
     RatisMember(
             NodeContext context,
             KnownMembership membership,
-            int memberId,
+            MemberRun run,
             Set<String> excludedAddresses,
             Path directory,
             ReplicatedStateMachine delegate,
@@ -118,7 +118,8 @@ final class RatisMember implements AutoCloseable {
             throws IOException {
         context.markDirectory(directory);
         this.membership = membership;
-        this.memberId = memberId;
+        this.run = run;
+        int memberId = run.getMemberId();
         this.directory = directory;
         this.diskRecovery = diskRecovery;
         groupName = membership.getLatest().getGroupName();
@@ -129,8 +130,8 @@ final class RatisMember implements AutoCloseable {
         termFile = new TermFile(logDirectory);
         ConfigurationFile configurationFile = new ConfigurationFile(logDirectory);
         completeness = new LogCompleteness(directory, membership, delegate);
-        transport =
-                new GuardedTransport(context, membership, guard, completeness, this::checkCandidacy, this::getStatus);
+        transport = new GuardedTransport(
+                context, membership, run, guard, completeness, this::checkCandidacy, this::getStatus);
         stateMachine = new StateMachineAdapter(
                 delegate,
                 storageSync,
@@ -205,7 +206,14 @@ final class RatisMember implements AutoCloseable {
                 .daemon()
                 .name(groupName + "-poller")
                 .start(new PeerPoller(
-                        context, membership, guard, completeness, this::isLive, this::getStatus, excludedAddresses));
+                        context,
+                        membership,
+                        run,
+                        guard,
+                        completeness,
+                        this::isLive,
+                        this::getStatus,
+                        excludedAddresses));
     }
 
     /**
@@ -268,8 +276,8 @@ final class RatisMember implements AutoCloseable {
         return inboundExecutor;
     }
 
-    int getMemberId() {
-        return memberId;
+    MemberRun getRun() {
+        return run;
     }
 
     ConfigurationChanger getConfigurationChanger() {
@@ -279,6 +287,11 @@ final class RatisMember implements AutoCloseable {
     /** Returns true if Ratis has stopped this member without a failure, so that it must be opened again. */
     boolean hasLeftConfiguration() {
         return hasLeftConfiguration;
+    }
+
+    /** Returns true if the member must be opened again, to overtake another process with its address. */
+    boolean needsHigherGeneration() {
+        return run.needsRestart(!guard.listPendingMembers().isEmpty());
     }
 
     /** Returns true if the member could not store its term as a candidate, so that it must become a follower again. */
@@ -462,7 +475,7 @@ final class RatisMember implements AutoCloseable {
     /** A sender with an old membership may address the member that was at this address before. */
     private void checkRecipient(RaftRpcRequestProto header) throws IOException {
         if (!header.getReplyId().equals(division.getId().toByteString())) {
-            throw new IOException("This node is member " + memberId + " of " + groupName + ", not member "
+            throw new IOException("This node is member " + run.getMemberId() + " of " + groupName + ", not member "
                     + header.getReplyId().toStringUtf8());
         }
     }

@@ -139,6 +139,10 @@ final class RaftGroupFixture implements AutoCloseable {
     }
 
     void startNode(int index, List<String> commandLineAddresses, ListState state) throws IOException {
+        startNode(index, commandLineAddresses, state, getDirectory(index));
+    }
+
+    void startNode(int index, List<String> commandLineAddresses, ListState state, Path directory) throws IOException {
         int port = Integer.parseInt(addresses.get(index).substring("127.0.0.1:".length()));
         NodeContext context = new NodeContext(new NodeConfig(
                 "node-" + index,
@@ -147,7 +151,7 @@ final class RaftGroupFixture implements AutoCloseable {
                 "127.0.0.1",
                 port,
                 0,
-                getDirectory(index),
+                directory,
                 addresses,
                 "",
                 1,

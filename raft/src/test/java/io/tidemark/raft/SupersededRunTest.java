@@ -1,0 +1,139 @@
+package io.tidemark.raft;
+
+import static io.tidemark.raft.RaftGroupFixture.AWAIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Server;
+import io.tidemark.raft.RaftGroupFixture.ListState;
+import io.tidemark.raft.RaftGroupFixture.Node;
+import io.tidemark.raft.proto.MemberStatusRequest;
+import io.tidemark.raft.proto.RaftServiceGrpc;
+import io.tidemark.raft.proto.RunGenerations;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.assertj.core.util.introspection.FieldSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A member's address moves to a second process, as with a DNS name, while the first keeps its connections. */
+class SupersededRunTest {
+    @TempDir
+    Path root;
+
+    private final List<String> values = new ArrayList<>();
+    private final List<Node> supersededNodes = new ArrayList<>();
+    private RaftGroupFixture group;
+
+    @BeforeEach
+    void startGroup() throws IOException {
+        group = new RaftGroupFixture(root);
+        group.checkReplication(values);
+        group.waitForLiveMembers();
+    }
+
+    @AfterEach
+    void stopGroup() throws IOException {
+        stopSupersededNodes();
+        group.close();
+        assertThat(group.failures).isEmpty();
+    }
+
+    @Test
+    void supersededLeaderCommitsNothing() throws IOException {
+        Node superseded = moveAddress(group.waitForLeader());
+
+        assertThat(isCommitted(superseded.member().proposeEntry(ByteString.copyFromUtf8("superseded"))))
+                .isFalse();
+
+        group.checkReplication(values);
+    }
+
+    @Test
+    void supersededFollowerCompletesNoMajority() throws IOException {
+        int leader = group.waitForLeader();
+        int moved = (leader + 1) % 3;
+        moveAddress(moved);
+        group.stopNode((leader + 2) % 3);
+
+        CompletableFuture<ByteString> proposal =
+                group.nodes[leader].member().proposeEntry(ByteString.copyFromUtf8("second"));
+
+        assertThat(!isCommitted(proposal) || isStoredBySecondProcess("second"))
+                .as("the process that has the address stores a committed entry")
+                .isTrue();
+        group.startNode((leader + 2) % 3);
+        group.appendValue("third");
+        AWAIT.alias("the last entry in the process that has the address")
+                .until(() -> group.nodes[moved].state().values.contains("third"));
+    }
+
+    /** Such a generation is that of an earlier process with a fast wall clock, or of a second one that has stopped. */
+    @Test
+    void memberAtTheAddressOvertakesAHigherGeneration() throws IOException {
+        int leader = group.waitForLeader();
+        int follower = (leader + 1) % 3;
+        for (long generation : List.of(1L << 60, 1L << 61)) {
+            var _ = RaftServiceGrpc.newBlockingStub(
+                            group.nodes[follower].context().getChannel(group.addresses.get(leader)))
+                    .getMemberStatus(MemberStatusRequest.newBuilder()
+                            .setGroupName("test")
+                            .setMembership(group.nodes[leader].member().getMembership())
+                            .setGenerations(RunGenerations.newBuilder().putLatest(follower, generation))
+                            .build());
+            group.checkReplication(values);
+            group.stopNode(follower);
+            group.startNode(follower);
+            group.checkReplication(values);
+        }
+    }
+
+    private boolean isStoredBySecondProcess(String value) throws IOException {
+        List<String> storedValues = new ArrayList<>();
+        for (StoredSegment segment : StoredRaftLog.listSegments(root.resolve("second-machine/raft/test"))) {
+            segment.readEntries(entry ->
+                    storedValues.add(StateMachineAdapter.getCommand(entry).toStringUtf8()));
+        }
+        return storedValues.contains(value);
+    }
+
+    private static boolean isCommitted(CompletableFuture<ByteString> proposal) {
+        return proposal.handle((_, failure) -> failure == null).join();
+    }
+
+    /** Returns the first process once the second, which has an empty disk, has a reply from both peers. */
+    private Node moveAddress(int index) {
+        Node superseded = group.nodes[index];
+        supersededNodes.add(superseded);
+        // Closes the listener, and keeps the streams.
+        FieldSupport.EXTRACTION
+                .fieldValue("server", Server.class, superseded.context())
+                .shutdown();
+        AWAIT.alias("the port")
+                .ignoreExceptionsMatching(SupersededRunTest::isPortInUse)
+                .until(() -> {
+                    group.startNode(
+                            index, group.addresses.subList(0, 3), new ListState(), root.resolve("second-machine"));
+                    return true;
+                });
+        RecoveryGuard guard = group.getRatisMember(index).getGuard();
+        AWAIT.alias("the replies").until(() -> guard.listPendingMembers().isEmpty());
+        return superseded;
+    }
+
+    private static boolean isPortInUse(Throwable failure) {
+        return failure instanceof IOException && failure.getMessage().startsWith("Failed to bind");
+    }
+
+    private void stopSupersededNodes() throws IOException {
+        for (Node node : supersededNodes) {
+            node.context().close();
+            node.member().close();
+        }
+    }
+}

@@ -181,7 +181,7 @@ final class PeerPoller implements Runnable {
      */
     private boolean pollLostPeers(Set<String> lostPeers, GroupMembership polled) {
         for (String address : lostPeers) {
-            if (requestStatus(address, polled) != null) {
+            if (guard.listPendingMembers().contains(address) && requestStatus(address, polled) != null) {
                 guard.excludeMember(address);
             }
         }
@@ -229,7 +229,11 @@ final class PeerPoller implements Runnable {
         boolean isLost = !listPeers(polled, Memberships.ELECTABLE).contains(address);
         guard.recordStatus(
                 address,
-                isLost ? status.toBuilder().setTerm(status.getLastEntryTerm()).build() : status);
+                isLost ? status.toBuilder().setTerm(status.getLastEntryTerm()).build() : status,
+                Memberships.listMemberIds(polled, Memberships.OUTGOING).stream()
+                        .filter(status.getDepartedMemberIdsList()::contains)
+                        .map(memberId -> polled.getMembers(memberId).getAddress())
+                        .toList());
         repliedEntriesByPeer.put(address, RecoveryGuard.getLastEntry(status));
         excludedAddresses.remove(address);
         return null;

@@ -150,6 +150,7 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
                             if (membership.equals(request.getMembership())) {
                                 member.getRun().recordRequest(request.getGenerations());
                             }
+                            status.addAllDepartedMemberIds(member.listDepartedMemberIds());
                             return CompletableFuture.completedFuture(status.mergeFrom(member.getStatus())
                                     .setGenerations(member.getRun().buildGenerations())
                                     .build());

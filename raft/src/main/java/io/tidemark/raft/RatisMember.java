@@ -37,6 +37,7 @@ import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -83,6 +84,7 @@ final class RatisMember implements AutoCloseable {
     private final MemberRun run;
     private final KnownMembership membership;
     private final RecoveryGuard guard = new RecoveryGuard();
+    private final DepartedMembers departedMembers = new DepartedMembers();
     private final VoteTimeout voteTimeout = new VoteTimeout();
     private final CountDownLatch construction = new CountDownLatch(1);
     private final Path directory;
@@ -143,6 +145,7 @@ final class RatisMember implements AutoCloseable {
                     }
                 },
                 this::evictEntry,
+                this::recordConfiguration,
                 this::handleStop,
                 () -> {
                     voteTimeout.resetBackoff();
@@ -265,6 +268,27 @@ final class RatisMember implements AutoCloseable {
         } else {
             hasLeftConfiguration = true;
         }
+    }
+
+    /** Ratis also reports the configuration that comes with a leader's snapshot, which may not have committed. */
+    private void recordConfiguration(TermIndex entry, RaftConfigurationProto configuration) {
+        if (isRunning && entry.getIndex() <= division.getRaftLog().getLastCommittedIndex() && isInLog(entry)) {
+            departedMembers.recordConfiguration(configuration);
+        }
+    }
+
+    private boolean isInLog(TermIndex entry) {
+        try {
+            return division.getRaftLog().contains(entry);
+        } catch (IllegalStateException _) {
+            // Ratis has closed the log.
+            return false;
+        }
+    }
+
+    /** Call this before {@link #getStatus}, which must be at least as recent. */
+    Set<Integer> listDepartedMemberIds() {
+        return departedMembers.listMemberIds();
     }
 
     private void evictEntry(TermIndex entry) {

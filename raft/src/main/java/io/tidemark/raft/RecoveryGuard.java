@@ -18,7 +18,8 @@ import org.apache.ratis.server.protocol.TermIndex;
  * members bound what was lost. The member takes part in nothing until it knows those bounds. It then behaves as if it
  * still had that term, had voted in it, and held that entry.
  *
- * <p>During a replacement, the other members include both the new and the old one. A lost one is asked only once.
+ * <p>During a replacement, the other members include both the new and the old one. A lost one is asked only once, and
+ * one whose removal has committed need not reply.
  */
 final class RecoveryGuard {
     private final Set<String> pendingMembers = new HashSet<>();
@@ -49,8 +50,10 @@ final class RecoveryGuard {
         return Set.copyOf(Sets.intersection(pendingMembers, failedMembers));
     }
 
-    synchronized void recordStatus(String member, MemberStatus status) {
+    /** @param departedMembers those whose reply could add nothing to this one; see {@link DepartedMembers} */
+    synchronized void recordStatus(String member, MemberStatus status, Collection<String> departedMembers) {
         if (pendingMembers.remove(member)) {
+            pendingMembers.removeAll(departedMembers);
             termBound = Math.max(termBound, status.getTerm());
             lastEntriesByMember.merge(member, getLastEntry(status), Comparators::max);
         }

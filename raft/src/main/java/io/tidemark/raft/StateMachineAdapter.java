@@ -9,6 +9,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -43,6 +44,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     private final ReplicatedStateMachine delegate;
     private final Consumer<Throwable> failureHandler;
     private final Consumer<TermIndex> entryEvictor;
+    private final BiConsumer<TermIndex, RaftConfigurationProto> configurationListener;
     private final Runnable stopListener;
     private final Runnable leadershipListener;
     private final StorageSync storageSync;
@@ -63,9 +65,11 @@ final class StateMachineAdapter extends BaseStateMachine {
             LogCompleteness completeness,
             Consumer<Throwable> failureHandler,
             Consumer<TermIndex> entryEvictor,
+            BiConsumer<TermIndex, RaftConfigurationProto> configurationListener,
             Runnable stopListener,
             Runnable leadershipListener) {
         this.entryEvictor = entryEvictor;
+        this.configurationListener = configurationListener;
         this.stopListener = stopListener;
         this.storageSync = storageSync;
         this.configurationFile = configurationFile;
@@ -222,6 +226,7 @@ final class StateMachineAdapter extends BaseStateMachine {
             failureHandler.accept(failure);
             throw new UncheckedIOException(failure);
         }
+        configurationListener.accept(TermIndex.valueOf(term, index), configuration);
     }
 
     @Override

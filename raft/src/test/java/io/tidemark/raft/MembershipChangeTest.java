@@ -4,6 +4,7 @@ import static io.tidemark.raft.RaftGroupFixture.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.MembershipChanges;
 import io.tidemark.api.cluster.Memberships;
@@ -13,7 +14,11 @@ import io.tidemark.api.proto.NodeReport;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
 import io.tidemark.platform.ReserveFile;
+import io.tidemark.raft.proto.MemberStatusRequest;
+import io.tidemark.raft.proto.RaftServiceGrpc;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,6 +170,60 @@ class MembershipChangeTest {
                 .buildMembership();
         group.nodes[1].member().updateMembership(membership);
         checkReplication(0, 1, 3);
+    }
+
+    @Test
+    void recoveryDoesNotAskALostMemberWhoseRemovalHasCommitted() throws Exception {
+        group.waitForLiveMembers();
+        group.moveLeadership(0);
+        checkReplication(0, 1, 2);
+        group.stopNode(2);
+        publishChange(replaceMember(2, 3).markLost(group.addresses.get(2)));
+        AWAIT.alias("the removal")
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(() -> readConfigurations(0).stream()
+                                .filter(peers -> peers.size() == 2)
+                                .count()
+                        >= 2);
+        checkReplication(0, 1);
+        group.stopNode(1);
+        group.deleteDisk(1);
+
+        int lostPort = HostAndPort.fromString(group.addresses.get(2)).getPort();
+        // A request to this socket ends only with its timeout of 5 s.
+        try (var _ = new ServerSocket(lostPort, 50, InetAddress.getLoopbackAddress())) {
+            group.startNode(1);
+            group.startNode(3);
+            RecoveryGuard guard = group.getRatisMember(1).getGuard();
+            AWAIT.alias("the replies of nodes 0 and 3")
+                    .until(() -> List.of(group.addresses.get(2)).containsAll(guard.listPendingMembers()));
+            assertThat(guard.listPendingMembers()).isEmpty();
+            completeReplacement();
+            checkReplication(0, 1, 3);
+        }
+    }
+
+    @Test
+    void recoveryAsksALostMemberWhoseAdmissionAPeerHasMissed() throws Exception {
+        group.waitForLiveMembers();
+        group.stopNode(2);
+        publishChange(replaceMember(2, 3).markLost(group.addresses.get(2)));
+        AWAIT.alias("the removal").until(() -> listDepartedMemberIds().equals(List.of(2)));
+
+        publishChange(replaceMember(3, 4).markLost(group.addresses.get(3)));
+        checkReplication(0, 1);
+
+        // Another leader may have added member 3, although the configuration of node 0 lacks it.
+        assertThat(listDepartedMemberIds()).containsExactly(2);
+    }
+
+    private List<Integer> listDepartedMemberIds() {
+        return RaftServiceGrpc.newBlockingStub(group.nodes[1].context().getChannel(group.addresses.get(0)))
+                .getMemberStatus(MemberStatusRequest.newBuilder()
+                        .setGroupName("test")
+                        .setMembership(membership)
+                        .build())
+                .getDepartedMemberIdsList();
     }
 
     @Test

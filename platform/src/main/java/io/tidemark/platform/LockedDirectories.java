@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * while its directory was deleted and created again would change another one's files. It is process-wide, as {@link DiskLimits} is.
  */
 public final class LockedDirectories {
-    /** By the lock file's absolute path. */
+    /** By the lock file's absolute path. That is not normalized, because {@code link/..} need not be the link's parent. */
     private static final Map<Path, Object> FILE_KEYS = new ConcurrentHashMap<>();
 
     /** The lock file is missing or is another file. Unlike a failure to read it, this is permanent. */
@@ -31,7 +31,7 @@ public final class LockedDirectories {
 
     /** Covers the directory of {@code lockFile} until the result is closed. The file must stay open, so that its key is not reused. */
     public static Closeable registerLock(Path lockFile) throws IOException {
-        Path path = lockFile.toAbsolutePath().normalize();
+        Path path = lockFile.toAbsolutePath();
         FILE_KEYS.put(path, readFileKey(path));
         return () -> FILE_KEYS.remove(path);
     }
@@ -40,7 +40,7 @@ public final class LockedDirectories {
     public static void checkLock(Path path) throws IOException {
         for (Map.Entry<Path, Object> lock : FILE_KEYS.entrySet()) {
             Path directory = lock.getKey().resolveSibling("");
-            if (path.toAbsolutePath().normalize().startsWith(directory)
+            if (path.toAbsolutePath().normalize().startsWith(directory.normalize())
                     && !lock.getValue().equals(readFileKey(lock.getKey()))) {
                 throw new LostLockException(directory);
             }

@@ -24,6 +24,10 @@ final class ClusterClock {
     /** How long most wall clocks must stay ahead before a leader skips within its term. A briefly wrong clock then has no effect. */
     private static final long LAG_CONFIRMATION_MICROS = TimeUnit.SECONDS.toMicros(10);
 
+    private static final long MIN_WALL_CLOCK_STEP_MICROS = TimeUnit.SECONDS.toMicros(1);
+    /** Keeps an erratic wall clock from displacing the recorded epochs. */
+    private static final long STEP_REPORT_INTERVAL_MICROS = TimeUnit.MINUTES.toMicros(1);
+
     private static final long NO_OFFSET = Long.MIN_VALUE;
 
     private final MemberEnvironment environment;
@@ -41,6 +45,12 @@ final class ClusterClock {
     private boolean hasSequencedCut;
     /** The monotonic time since which {@link #findCatchUpTs} has seen a lag. */
     private OptionalLong lagStartMicros = OptionalLong.empty();
+
+    /** The wall clock less the monotonic one, at the latest call of {@link #takeWallClockStep}. */
+    private long wallClockOffsetMicros = NO_OFFSET;
+
+    private boolean hasUnreportedStep;
+    private long nextStepReportMicros = Long.MIN_VALUE;
 
     ClusterClock(MemberEnvironment environment) {
         this.environment = environment;
@@ -130,6 +140,24 @@ final class ClusterClock {
         }
         lagStartMicros = OptionalLong.of(lagStartMicros.orElse(nowMicros));
         return nowMicros - lagStartMicros.getAsLong() >= LAG_CONFIRMATION_MICROS ? majorityTs : 0;
+    }
+
+    /**
+     * Returns true once after the wall clock has stepped forward. That is the only sign that this machine was reverted with its
+     * memory, and now repeats the timestamps of its term.
+     */
+    boolean takeWallClockStep() {
+        long nowMicros = environment.readMonotonicMicros();
+        long offsetMicros = readWallClock() - nowMicros;
+        hasUnreportedStep |=
+                wallClockOffsetMicros != NO_OFFSET && offsetMicros - wallClockOffsetMicros > MIN_WALL_CLOCK_STEP_MICROS;
+        wallClockOffsetMicros = offsetMicros;
+        if (!hasUnreportedStep || nowMicros < nextStepReportMicros) {
+            return false;
+        }
+        hasUnreportedStep = false;
+        nextStepReportMicros = nowMicros + STEP_REPORT_INTERVAL_MICROS;
+        return true;
     }
 
     private long readWallClock() {

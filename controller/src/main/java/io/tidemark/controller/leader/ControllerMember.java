@@ -277,6 +277,7 @@ public final class ControllerMember {
                 .setClockTs(clock.computeTimestamp(current.proposalMicros))
                 .setResumeTs(resumeTs)
                 .setRecordsSkips(true)
+                .setStartsEpoch(clock.takeWallClockStep() || resumeTs != 0)
                 .setSnapshotRetentionMicros(
                         TimeUnit.MICROSECONDS.convert(config.settings().snapshotRetention()))
                 .setLogRetentionMicros(

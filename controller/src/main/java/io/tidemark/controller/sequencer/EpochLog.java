@@ -30,12 +30,12 @@ public final class EpochLog {
         if (StoredFormat.isLegacy(entry)) {
             return;
         }
-        if (isNewTerm) {
+        if (isNewTerm || entry.getStartsEpoch()) {
             EpochHistory.Builder extended = history.toBuilder()
                     .addEpochs(Epoch.newBuilder()
                             .setId(entry.getProposalId())
                             .setAfterTs(cut.getPreviousTs())
-                            .setResumedTs(entry.getResumeTs() == 0 ? 0 : cut.getTs()));
+                            .setResumedTs(entry.getResumeTs() == 0 ? 0 : computeStartTs(cut)));
             history = (extended.getEpochsCount() > MAX_EPOCH_COUNT ? extended.removeEpochs(0) : extended).build();
             changes.setEpochHistory(history);
         }
@@ -44,6 +44,11 @@ public final class EpochLog {
                 || cut.getRangesList().stream().anyMatch(range -> range.getRecordCount() > 0)) {
             lastWriteTs = cut.getTs();
         }
+    }
+
+    /** A reader's snapshot can lie directly below a record. The first cut of a term has none. */
+    private static long computeStartTs(Cut cut) {
+        return cut.getRangesCount() == 0 ? cut.getTs() : cut.getRanges(0).getFirstCommitTs() - 1;
     }
 
     /** Such a change counts as a write, because the log nodes store it. */

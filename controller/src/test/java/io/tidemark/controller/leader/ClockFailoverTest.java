@@ -200,6 +200,49 @@ class ClockFailoverTest {
         assertThat(getRunningMicros() - startMicros).isBetween(34 * SECOND_MICROS, 36 * SECOND_MICROS);
     }
 
+    /** The machine returns to a copy with its memory, so its process and term go on, and its wall clock is then corrected. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 30, 600})
+    void aRevertedLeaderStartsAnEpochWhenItsWallClockSteps(int copyAgeSeconds) {
+        runTerm(5, new Member());
+        HistoryPosition copied = getLatestPosition();
+        HistoryPosition abandoned = copied.toBuilder()
+                .setTs(copied.getTs() + copyAgeSeconds * SECOND_MICROS)
+                .build();
+
+        leader.wallClockOffsetMicros = copyAgeSeconds * SECOND_MICROS;
+        continueTerm(40, leader);
+
+        checkFeedPositions(new Restore(copied, abandoned));
+        assertThat(Epochs.lacksPosition(state.buildFullView(0).getEpochHistory(), abandoned))
+                .isTrue();
+    }
+
+    @Test
+    void aSkipWithinATermRefusesItsTimestamps() {
+        runTerm(5, new Member());
+        long abandonedTs = state.getLatestTs() + 300 * SECOND_MICROS;
+
+        leader.wallClockOffsetMicros = 600 * SECOND_MICROS;
+        continueTerm(15, leader);
+
+        EpochHistory history = state.buildFullView(0).getEpochHistory();
+        assertThatThrownBy(() -> Epochs.checkNotSkipped(history, "min_ts", abandonedTs))
+                .hasMessageContaining("is not in the cluster's history");
+        Epochs.checkNotSkipped(history, "min_ts", state.getLatestTs());
+    }
+
+    @Test
+    void aWallClockThatStepsAllTheTimeStartsOneEpochAMinute() {
+        runTerm(5, new Member());
+        for (int second = 0; second < 150; second++) {
+            leader.wallClockOffsetMicros = second % 2 * 20 * SECOND_MICROS;
+            continueTerm(1, leader);
+        }
+
+        assertThat(state.buildFullView(0).getEpochHistory().getEpochsCount()).isBetween(2, 4);
+    }
+
     @Test
     void aLeaderSkipsOnlyAsFarAsAMajorityOfTheWallClocks() {
         config = ControllerFixtures.createConfig(

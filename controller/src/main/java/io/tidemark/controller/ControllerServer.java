@@ -174,10 +174,10 @@ public final class ControllerServer implements AutoCloseable {
         }
 
         @Override
-        public void recordCut(Cut cut) {
-            if (cut.getTs() >= nextUptimeRecordTs) {
+        public void recordCut(Cut cut, long epochStartTs) {
+            if (cut.getTs() >= nextUptimeRecordTs || cut.getPreviousTs() == epochStartTs) {
                 nextUptimeRecordTs = cut.getTs() + UPTIME_RECORD_INTERVAL_MICROS;
-                compactor.submitTask(() -> uptimeClock.recordCut(cut));
+                compactor.submitTask(() -> uptimeClock.recordCut(cut, epochStartTs));
             }
         }
 

@@ -1,12 +1,14 @@
 package io.tidemark.controller;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Comparators;
 import io.tidemark.api.proto.Cut;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,8 +27,30 @@ final class UptimeClock {
 
     private static final int MICROSECOND_DIGIT_COUNT = 6;
 
-    /** @param offsetMicros a timestamp less the uptime. A cut is observed after it was stamped, so the largest is the best. */
-    private record Calibration(long offsetMicros, long skippedMicros) {}
+    /**
+     * A cut is observed after it was stamped, so the largest offset is the best.
+     *
+     * @param offsetMicros a timestamp less the uptime
+     * @param cursorOffsetMicros the cursors' clock less the uptime, in the latest epoch. That clock can lose time between two.
+     */
+    private record Calibration(long offsetMicros, long epochStartTs, long cursorOffsetMicros) {
+        boolean isOutdatedBy(Calibration observed) {
+            Calibration merged = mergeWith(observed);
+            return merged.epochStartTs != epochStartTs
+                    || merged.offsetMicros - offsetMicros > MIN_OFFSET_STEP_MICROS
+                    || merged.cursorOffsetMicros - cursorOffsetMicros > MIN_OFFSET_STEP_MICROS;
+        }
+
+        Calibration mergeWith(Calibration observed) {
+            Calibration best = Comparators.max(
+                    this,
+                    observed,
+                    Comparator.comparingLong(Calibration::epochStartTs)
+                            .thenComparingLong(Calibration::cursorOffsetMicros));
+            return new Calibration(
+                    Math.max(offsetMicros, observed.offsetMicros), best.epochStartTs, best.cursorOffsetMicros);
+        }
+    }
 
     private final Path file;
     private final Path procDirectory;
@@ -37,25 +61,33 @@ final class UptimeClock {
         this.procDirectory = procDirectory;
         try {
             List<String> lines = Files.readAllLines(file);
-            if (lines.size() == 3 && lines.getFirst().equals(readBootId())) {
-                calibration = new Calibration(Long.parseLong(lines.get(1)), Long.parseLong(lines.get(2)));
+            if (lines.size() == 4 && lines.getFirst().equals(readBootId())) {
+                calibration = new Calibration(
+                        Long.parseLong(lines.get(1)), Long.parseLong(lines.get(2)), Long.parseLong(lines.get(3)));
             }
         } catch (IOException | NumberFormatException e) {
             LOG.debug("Cannot read {}, so the last outage is not measured", file, e);
         }
     }
 
-    void recordCut(Cut cut) {
+    /** @param epochStartTs orders the epochs, and names that of {@code cut} */
+    void recordCut(Cut cut, long epochStartTs) {
         try {
             Calibration known = calibration;
             long offsetMicros = cut.getTs() - readUptimeMicros();
-            if (known == null || offsetMicros - known.offsetMicros() > MIN_OFFSET_STEP_MICROS) {
+            Calibration observed = new Calibration(offsetMicros, epochStartTs, offsetMicros - cut.getSkippedMicros());
+            if (known == null || known.isOutdatedBy(observed)) {
+                Calibration merged = known == null ? observed : known.mergeWith(observed);
                 Path temporaryFile = file.resolveSibling(FILE_NAME + ".tmp");
                 Files.write(
                         temporaryFile,
-                        List.of(readBootId(), Long.toString(offsetMicros), Long.toString(cut.getSkippedMicros())));
+                        List.of(
+                                readBootId(),
+                                Long.toString(merged.offsetMicros()),
+                                Long.toString(merged.epochStartTs()),
+                                Long.toString(merged.cursorOffsetMicros())));
                 Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-                calibration = new Calibration(offsetMicros, cut.getSkippedMicros());
+                calibration = merged;
             }
         } catch (IOException | NumberFormatException e) {
             LOG.debug("Cannot update {}", file, e);
@@ -69,7 +101,7 @@ final class UptimeClock {
             if (known != null) {
                 return Cut.newBuilder()
                         .setTs(readUptimeMicros() + known.offsetMicros())
-                        .setSkippedMicros(known.skippedMicros())
+                        .setSkippedMicros(known.offsetMicros() - known.cursorOffsetMicros())
                         .build();
             }
         } catch (IOException | NumberFormatException e) {

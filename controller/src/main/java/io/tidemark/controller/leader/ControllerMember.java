@@ -88,6 +88,8 @@ public final class ControllerMember {
     private @Nullable ControllerState state;
     private @Nullable Leadership leadership;
     private int entryCountSinceSnapshot;
+    /** The last cut before the latest epoch. */
+    private long epochStartTs;
 
     /** What is discarded when leadership is lost or a proposal's outcome is unknown. */
     private static final class Leadership {
@@ -134,7 +136,8 @@ public final class ControllerMember {
         ControllerState.Transition transition = state.applyEntry(term, entry);
         long nowMicros = environment.readMonotonicMicros();
         clock.observeCut(term, state.getLatestTs(), nowMicros);
-        environment.recordCut(state.getLatestCut());
+        recordEpoch(transition.changes());
+        environment.recordCut(state.getLatestCut(), epochStartTs);
         for (Subscriber subscriber : followerSubscribers.values()) {
             subscriber.publishChanges(transition.changes(), state, List.of(), nowMicros);
         }
@@ -157,7 +160,14 @@ public final class ControllerMember {
         }
     }
 
+    private void recordEpoch(ViewUpdate update) {
+        if (update.getEpochHistory().getEpochsCount() > 0) {
+            epochStartTs = update.getEpochHistory().getEpochsList().getLast().getAfterTs();
+        }
+    }
+
     public void restoreState(StateSnapshot snapshot) {
+        recordEpoch(snapshot.getView());
         state = new ControllerState(snapshot);
         clock.observeCut(snapshot.getView().getTerm(), state.getLatestTs(), environment.readMonotonicMicros());
         leadership = null;

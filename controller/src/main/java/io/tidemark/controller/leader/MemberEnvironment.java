@@ -12,7 +12,7 @@ public interface MemberEnvironment {
     long readWallClockMicros();
 
     /** Lets {@link #extrapolateCut} continue from {@code cut}, even in a later process. */
-    default void recordCut(Cut cut) {}
+    default void recordCut(Cut cut, long epochStartTs) {}
 
     /**
      * Returns a recorded cut whose {@code ts} is advanced by the uptime that this machine has measured since. Returns the

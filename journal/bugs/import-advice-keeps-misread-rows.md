@@ -5,13 +5,19 @@ with `--quoting none` or `zip:string` skipped the rows that the first had stored
 
 **Cause.** An equal version does not apply, and the message called every repetition safe.
 
-**Fix.** With versions, regular files are read once before any write, and nothing is written if the first error advises an option.
-After such an error in a pipe, the open batches are not sent.
-**Batches that a pipe has already filled stay misread:** holding them back would stop a change stream until its end, and the stored rows cannot be overwritten
-without breaking the rule of versions. There, and after any other failure of a versioned import, the message says that other options
-need a new collection.
+**Fix.** With versions, all input is read and checked before any write, and nothing is written if a row is bad. A pipe is copied to a temporary file for that.
+`--stream` skips the check, for a pipe that does not end; a failure then says that other options need a new collection.
 
-**Cost.** A versioned import parses regular files twice.
+**Attempts that fell short.**
 
-**Tests.** `ClientCommandsTest.versionedImportThatAdvisesAnOptionStoresNoMisreadRow`,
-`CommandOutcomeTest.versionedImportOfAPipeSendsNoOpenBatchAfterAdvisingAnOption`.
+| Attempt | What remained |
+|---|---|
+| Checking only regular files, and dropping a pipe's open batches | The batches that the pipe had filled stayed misread. |
+| Writing nothing only if the first error advises an option | After a first error without advice the rows before it were stored, and a later error could still advise one. |
+
+Correcting stored rows is no option: an upsert has no condition, so it could undo a patch or a higher version.
+
+**Cost.** A versioned import parses its input twice, needs temporary space for a pipe, and imports no row before a bad one. An endless pipe needs `--stream`, as the import says at its start.
+
+**Tests.** `ClientCommandsTest.versionedImportThatAdvisesAnOptionStoresNoMisreadRow` and `versionedImportOfAPipeThatAdvisesAnOptionStoresNoMisreadRow`,
+`CommandOutcomeTest.versionedImportOfAPipeWritesNoRowBeforeABadOne`.

@@ -6,8 +6,8 @@ created the collection with `milliseconds`, so the advised command was refused t
 **Cause.** The first pass only parsed the rows. The checks against the collection's settings ran in the second.
 
 **Fix.** The first pass binds each row to the existing settings, or to those that the import would create, and creates nothing.
-That also covers the advice about text fields and vector dimensions. A pipe still has no first pass, and a delete's tie with a stored
-document is still found only while writing.
+That also covers the advice about text fields and vector dimensions. A pipe has [that pass too](import-advice-keeps-misread-rows.md).
+A delete's tie with a stored document is still found only while writing.
 
 **Cost.** Up to two more reads of the collection's settings.
 

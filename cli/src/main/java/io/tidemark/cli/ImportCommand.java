@@ -72,6 +72,12 @@ public final class ImportCommand implements Callable<Integer> {
             description = "Saves progress here, and resumes from it if it exists. Deleted on success.")
     private @Nullable Path checkpointFile;
 
+    @Option(
+            names = "--stream",
+            description =
+                    "With --version-column, writes the rows as they arrive instead of checking all of them first.")
+    private boolean isStream;
+
     @Mixin
     private BrokerOptions brokers = new BrokerOptions();
 
@@ -170,7 +176,13 @@ public final class ImportCommand implements Callable<Integer> {
             throws IOException {
         PrintWriter errors = spec.commandLine().getErr();
         try (ProgressReporter _ = new ProgressReporter(errors, counts::getRowCount)) {
-            reader.checkOptionsFitRows(inputs, target.createDryRunSink());
+            // A repetition with corrected options could not change the rows that are stored with their version.
+            if (reader.hasVersions() && !isStream) {
+                if (!inputs.stream().allMatch(ImportInput::isRegularFile)) {
+                    errors.println("Checking all rows before the first write; pass --stream if the input does not end");
+                }
+                reader.previewOperations(inputs, target.createDryRunSink());
+            }
             boolean sendsOpenBatches = true;
             try {
                 for (ImportInput input : inputs) {

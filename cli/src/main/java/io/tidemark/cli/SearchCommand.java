@@ -160,6 +160,9 @@ public final class SearchCommand implements Callable<Integer> {
         TerminalOutput.printAggregates(output, response);
         TerminalOutput.printExplanation(output, response);
         output.println("snapshot_ts " + response.snapshotTs());
+        if (response.omitsMatches()) {
+            output.println("These pages omit documents that the approximate vector search missed: pass --exact.");
+        }
         if (response.nextCursor() != null) {
             output.println("More hits: add --cursor=" + response.nextCursor());
         } else if (response.windowExhausted()) {

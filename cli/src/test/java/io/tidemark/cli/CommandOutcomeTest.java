@@ -22,7 +22,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The requests, output and exit status of commands, against a broker with fixed responses. */
 class CommandOutcomeTest {
@@ -191,18 +194,39 @@ class CommandOutcomeTest {
         assertThat(methods).containsOnly("GET");
     }
 
-    @Test
-    void versionedImportOfAPipeSendsNoOpenBatchAfterAdvisingAnOption() {
+    @ParameterizedTest
+    @CsvSource({"--batch-size=1, K1A, zip:string", "--batch-size=1, '1,1', cell 5", "--stream, K1A, zip:string"})
+    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void versionedImportOfAPipeWritesNoRowBeforeABadOne(String option, String badCell, String expectedMessage) {
         InputStream standardInput = System.in;
-        System.setIn(new ByteArrayInputStream("id,text,zip,at\na,refund,01234,1\nb,refund,K1A,1\n".getBytes(UTF_8)));
+        String rows = "id,text,zip,at\n" + "a,refund,01234,1\n".repeat(10) + "b,refund," + badCell + ",1\n";
+        System.setIn(new ByteArrayInputStream(rows.getBytes(UTF_8)));
         try {
-            assertThat(runCommand("import", "--version-column=at", "--attribute=zip:integer", "-"))
+            assertThat(runCommand("import", "--version-column=at", "--attribute=zip:integer", option, "-"))
                     .isOne();
         } finally {
             System.setIn(standardInput);
         }
 
-        assertThat(errors.toString()).contains("Stopped after 0 documents", "zip:string");
+        assertThat(errors.toString()).contains("Stopped after 0 documents", expectedMessage);
         assertThat(lastRequestBody).isEmpty();
+    }
+
+    @Test
+    void searchPrintsExactIntervalBoundsAndOmittedMatches() {
+        broker.createContext("/v1/collections/c/search", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write("""
+                        {"snapshot_ts": 9, "hits": [], "omits_matches": true, "facets": {"x": [
+                          {"value": 1800000000000000000.9, "count": 1}, {"value": -0.0, "count": 1}]}}""".getBytes(UTF_8));
+            }
+        });
+
+        assertThat(runCommand("search", "--json", "refund")).isZero();
+        assertThat(output.toString()).contains("1800000000000000000.9", "-0.0");
+        output = new StringWriter();
+        assertThat(runCommand("search", "refund")).isZero();
+        assertThat(output.toString()).contains("1800000000000000000.9", "--exact");
     }
 }

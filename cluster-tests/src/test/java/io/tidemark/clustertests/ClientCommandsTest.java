@@ -224,7 +224,6 @@ class ClientCommandsTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "import_advice_keeps_misread_rows", message = "the first row of the pipe")
     void versionedImportOfAPipeThatAdvisesAnOptionStoresNoMisreadRow() throws Exception {
         String header = "id,text,zip,revision\n";
         String validRows = IntStream.range(0, 100)

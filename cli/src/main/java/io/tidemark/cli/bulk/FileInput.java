@@ -16,8 +16,12 @@ import io.tidemark.client.Document;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -25,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.lucene.util.IOConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One worker's files. It reads several at once, and a plain file of JSON lines in several ranges. */
 public final class FileInput implements LoadInput {
@@ -37,8 +42,19 @@ public final class FileInput implements LoadInput {
     private final List<ImportInput> files;
     private final DocumentReader reader;
     private final CollectionImport.Options options;
+    private final Map<String, FileVersion> versionsByName = new LinkedHashMap<>();
     private final long fingerprint;
     private long sizeBytes;
+
+    private record FileVersion(
+            long sizeBytes,
+            FileTime modificationTime,
+            @Nullable Object fileKey) {
+        static FileVersion readVersion(String fileName) throws IOException {
+            BasicFileAttributes attributes = Files.readAttributes(Path.of(fileName), BasicFileAttributes.class);
+            return new FileVersion(attributes.size(), attributes.lastModifiedTime(), attributes.fileKey());
+        }
+    }
 
     public FileInput(List<ImportInput> files, DocumentReader reader, CollectionImport.Options options)
             throws IOException {
@@ -47,13 +63,17 @@ public final class FileInput implements LoadInput {
         this.options = options;
         Hasher hasher = Hashing.farmHashFingerprint64().newHasher().putUnencodedChars(reader.toString());
         for (ImportInput file : files) {
-            long fileBytes = file.isRegularFile() ? Files.size(Path.of(file.getName())) : 0;
+            FileVersion version = file.isRegularFile() ? FileVersion.readVersion(file.getName()) : null;
+            if (version != null) {
+                versionsByName.putIfAbsent(file.getName(), version);
+            }
+            long fileBytes = version == null ? 0 : version.sizeBytes();
             hasher.putUnencodedChars(file.getName()).putLong(fileBytes);
             // Nothing shows that a pipe repeats the content of an earlier one.
             hasher.putLong(
-                    file.isRegularFile()
-                            ? Files.getLastModifiedTime(Path.of(file.getName())).to(TimeUnit.NANOSECONDS)
-                            : ThreadLocalRandom.current().nextLong());
+                    version == null
+                            ? ThreadLocalRandom.current().nextLong()
+                            : version.modificationTime().to(TimeUnit.NANOSECONDS));
             sizeBytes += fileBytes * (file.getName().endsWith(".gz") ? GZIP_RATIO : 1);
         }
         fingerprint = hasher.hash().asLong();
@@ -128,6 +148,18 @@ public final class FileInput implements LoadInput {
                                 index.longValue() << ROW_INDEX_BITS));
             }
         });
+        checkFilesUnchanged();
+    }
+
+    /** Each range opens its file again, and a file can also be rewritten while it is open. */
+    private void checkFilesUnchanged() throws IOException {
+        for (Map.Entry<String, FileVersion> file : versionsByName.entrySet()) {
+            if (!Files.exists(Path.of(file.getKey()))
+                    || !FileVersion.readVersion(file.getKey()).equals(file.getValue())) {
+                throw new ImportException(
+                        file.getKey(), "the file has changed during the load; repeat it when the file is complete");
+            }
+        }
     }
 
     private static final class PartSink implements OperationSink {

@@ -24,6 +24,8 @@ public record AttributeColumn(String name, @Nullable Type type) {
             + "|^\\s*[+-]?[0-9]{1,3}(?:,[0-9]{3})++(?:\\.[0-9]*)?\\s*$");
     private static final String INTEGERS_DESCRIPTION =
             "a list of 64-bit integers without thousands separators, such as 1, 2 or [1, 2] or {1,2}";
+    private static final Splitter COMMA_SPLITTER =
+            Splitter.on(',').trimResults().omitEmptyStrings();
     private static final Pattern TRUE = Pattern.compile("(?i)true|t|yes|y|1");
     private static final Pattern FALSE = Pattern.compile("(?i)false|f|no|n|0");
 
@@ -57,6 +59,11 @@ public record AttributeColumn(String name, @Nullable Type type) {
 
     /** Throws {@link IllegalArgumentException} if {@code value} is not a valid attribute of this column's type. */
     Object convertValue(JsonNode value) {
+        if (value instanceof RepeatedCells && type == Type.SPLIT) {
+            return value.valueStream()
+                    .flatMap(cell -> COMMA_SPLITTER.splitToStream(cell.stringValue()))
+                    .toList();
+        }
         if (value.isArray()
                 && value.valueStream().allMatch(JsonNode::isString)
                 && (type == null || type == Type.LIST || type == Type.SPLIT)) {
@@ -98,7 +105,7 @@ public record AttributeColumn(String name, @Nullable Type type) {
                 Timestamps.parseEpochMs(value.asString().strip())
                         .orElseThrow(() -> createFailure(value, Timestamps.DESCRIPTION));
             case BOOLEAN -> parseBoolean("attribute '" + name + "'", value);
-            case SPLIT -> Splitter.on(',').trimResults().omitEmptyStrings().splitToList(value.asString());
+            case SPLIT -> COMMA_SPLITTER.splitToList(value.asString());
             case LIST ->
                 ListCells.parseCell(value.asString())
                         .orElseThrow(() -> createFailure(

@@ -61,15 +61,15 @@ final class Batch {
         return earlierRank == null || laterRank == null || laterRank.isAbove(earlierRank) ? later : earlier;
     }
 
-    /** Leaves out the attributes that do not fit in an upsert; see {@link DocumentParts}. */
-    static WriteRequest createRequest(List<Operation> operations) {
+    /** Leaves out the attributes that do not fit in an upsert; see {@link DocumentParts}. {@code startTs} precedes the commit. */
+    static WriteRequest createRequest(List<Operation> operations, long startTs) {
         List<Document> upserts = new ArrayList<>();
         List<String> deletes = new ArrayList<>();
         List<VersionedDelete> versionedDeletes = new ArrayList<>();
         for (Operation operation : operations) {
             Document document = operation.document();
             if (!operation.isDelete()) {
-                upserts.add(new DocumentParts(operation).createUpsert());
+                upserts.add(new DocumentParts(operation).createUpsert(startTs));
             } else if (document.version() == null) {
                 deletes.add(document.id());
             } else {

@@ -1,8 +1,6 @@
 package io.tidemark.cli.importer;
 
 import io.tidemark.client.ApiError;
-import io.tidemark.client.GetRequest;
-import io.tidemark.client.Patch;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.VersionUnit;
@@ -10,6 +8,7 @@ import io.tidemark.client.WriteRequest;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -170,55 +169,83 @@ public final class BatchWriter {
         lastCommitTs.set(Math.max(commitTs, previousTs));
     }
 
-    /** Repeats the batch if an outage of the readers has outlasted the snapshot at which it is read back. */
+    /** Sends a row without a version only once, because a repetition could overwrite another writer's later upsert. */
     private void commitBatch(Batch batch) {
-        long startNanos = System.nanoTime();
+        List<Operation> operations = batch.listOperations();
+        List<Operation> versioned = operations.stream()
+                .filter(operation -> operation.getRank() != null)
+                .toList();
         long startTs = lastCommitTs.get();
-        if (startTs == 0 && batch.listOperations().stream().anyMatch(operation -> operation.getRank() != null)) {
+        // The marker of a large row needs a recent timestamp.
+        if ((startTs == 0 && !versioned.isEmpty())
+                || versioned.stream().anyMatch(operation -> !DocumentSize.fitsInUpsert(operation.document()))) {
             startTs = collection.getLatestTs();
         }
-        for (boolean isRepeated = false; ; isRepeated = true) {
+        checkNoDeleteTies(operations);
+        Commit commit = commitRequest(Batch.createRequest(operations, startTs), batch);
+        Set<String> appliedIds = new HashSet<>();
+        for (Operation operation : operations) {
+            if (operation.getRank() == null) {
+                if (new DocumentParts(operation).hasPatches()) {
+                    createPartWriter(operation, batch).completeUnversionedRow(commit.ts());
+                }
+                appliedIds.add(operation.getId());
+            }
+        }
+        long startNanos = System.nanoTime();
+        while (true) {
             try {
-                attemptBatch(batch, startTs, isRepeated);
-                return;
+                appliedIds.addAll(completeVersionedRows(versioned, batch, commit, startTs));
+                break;
             } catch (TidemarkClientException failure) {
-                if (!failure.getCode().equals("snapshot_expired")
-                        || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
+                // A reindex or an outage of the readers has ended the snapshot at which the rows are read back.
+                StoredCollection.requireExpiry(failure);
+                if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
                     throw failure;
                 }
                 sleeper.sleepFor(Duration.ofSeconds(1));
+                commit = new Commit(
+                        commitRequest(Batch.createRequest(versioned, startTs), batch)
+                                .ts(),
+                        true);
             }
         }
+        counts.addBatch(
+                batch,
+                operations.stream()
+                        .filter(operation -> appliedIds.contains(operation.getId()))
+                        .toList());
+        pendingStarts.remove(batch.getStart().rowCount());
     }
 
-    /** @param startTs a timestamp from before the batch's first attempt */
-    private void attemptBatch(Batch batch, long startTs, boolean isRepeated) {
-        List<Operation> operations = batch.listOperations();
-        checkNoDeleteTies(operations);
-        List<Operation> appliedOperations = new ArrayList<>();
-        Commit commit = commitRequest(Batch.createRequest(operations), batch);
+    /**
+     * Returns the ids of the rows that have applied.
+     *
+     * @param startTs a timestamp from before the batch's first attempt
+     */
+    private List<String> completeVersionedRows(List<Operation> operations, Batch batch, Commit commit, long startTs) {
         Map<String, StoredDocument> versionsById = collection.getDocumentsById(
-                operations.stream()
-                        .filter(operation -> operation.getRank() != null || new DocumentParts(operation).hasPatches())
-                        .toList(),
-                request -> request.withSnapshotTs(commit.ts()).withFields(List.of()));
+                operations, request -> request.withSnapshotTs(commit.ts()).withFields(List.of()));
+        List<String> appliedIds = new ArrayList<>();
         for (Operation operation : operations) {
             StoredDocument stored = versionsById.get(operation.getId());
-            List<Patch> patches = listPatches(operation, stored, commit.ts());
-            if (!patches.isEmpty() && stored != null) {
-                new PartWriter(
-                                collection,
-                                operation,
-                                patch -> commitRequest(WriteRequest.ofPatches(List.of(patch)), batch)
-                                        .ts())
-                        .commitPatches(patches, stored);
-            }
-            if (!patches.isEmpty() || commit.hasApplied(operation, stored, startTs, isRepeated)) {
-                appliedOperations.add(operation);
+            // A patch has no version, so it would apply even though the stored version made the upsert before it void.
+            boolean wasIncomplete = operation.hasVersionOf(stored)
+                    && new DocumentParts(operation).hasPatches()
+                    && createPartWriter(operation, batch).completeVersionedRow(commit.ts());
+            if (wasIncomplete || commit.hasApplied(operation, stored, startTs)) {
+                appliedIds.add(operation.getId());
             }
         }
-        counts.addBatch(batch, appliedOperations);
-        pendingStarts.remove(batch.getStart().rowCount());
+        return appliedIds;
+    }
+
+    private PartWriter createPartWriter(Operation operation, Batch batch) {
+        return new PartWriter(
+                collection,
+                operation,
+                patch -> commitRequest(WriteRequest.ofPatches(List.of(patch)), batch)
+                        .ts());
     }
 
     /** A delete wins a tie, but releases up to 0.5.0 truncated dates to milliseconds, so the stored row may be later. */
@@ -239,31 +266,15 @@ public final class BatchWriter {
         }
     }
 
-    /** A patch has no version, so it would apply even though the stored version made the upsert before it void. */
-    private List<Patch> listPatches(Operation operation, @Nullable StoredDocument storedVersion, long commitTs) {
-        DocumentParts parts = new DocumentParts(operation);
-        if (!parts.hasMarker()) {
-            return parts.listPatches();
-        }
-        if (!operation.hasVersionOf(storedVersion)) {
-            return List.of();
-        }
-        GetRequest request = GetRequest.of(List.of(operation.getId())).withSnapshotTs(commitTs);
-        return parts.listMissingPatches(collection.getDocuments(request).getFirst());
-    }
-
-    /** @param followsUnknownAttempt whether an earlier attempt may have committed the same request */
+    /** @param followsUnknownAttempt whether an earlier attempt may have committed the same rows */
     private record Commit(long ts, boolean followsUnknownAttempt) {
-        /** @param stored the operation's document at {@code ts}, if the operation has a version */
-        boolean hasApplied(Operation operation, @Nullable StoredDocument stored, long startTs, boolean isRepeated) {
-            Long version = operation.document().version();
-            if (version == null || stored == null || operation.isDelete()) {
-                return version == null || (stored == null && operation.isDelete());
+        /** @param stored the document at {@code ts} of {@code operation}, which has a version */
+        boolean hasApplied(Operation operation, @Nullable StoredDocument stored, long startTs) {
+            if (stored == null || operation.isDelete()) {
+                return stored == null && operation.isDelete();
             }
             return stored.commitTs() == ts
-                    || ((followsUnknownAttempt || isRepeated)
-                            && stored.commitTs() > startTs
-                            && version.equals(stored.version()));
+                    || (followsUnknownAttempt && stored.commitTs() > startTs && operation.hasVersionOf(stored));
         }
     }
 

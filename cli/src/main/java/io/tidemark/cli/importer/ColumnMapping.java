@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -33,6 +34,8 @@ public record ColumnMapping(
         FeedColumns feedColumns) {
     public static final ColumnMapping DEFAULT =
             new ColumnMapping("id", List.of("text"), List.of(), List.of(), FeedColumns.NONE);
+
+    private static final Set<String> EXPORTED_FIELDS = Set.of("id", "text", "texts", "attributes", "version", "vector");
 
     public ColumnMapping(
             String idColumn,
@@ -103,6 +106,7 @@ public record ColumnMapping(
             Document document =
                     isDelete ? new Document(id.asString(), "") : mapContent(id.asString(), row, unusedFields);
             DocumentCheck.checkDocument(document);
+            checkNoExportedVersion(row, document);
             return new Operation(
                     document.withVersion(version),
                     isDelete,
@@ -111,6 +115,25 @@ public record ColumnMapping(
                     versionField != null && FeedColumns.isDateVersion(versionField) ? VersionUnit.MICROSECONDS : null);
         } catch (IllegalArgumentException exception) {
             throw new ImportException(row.formatLocation(), String.valueOf(exception.getMessage()));
+        }
+    }
+
+    /** The later parts of a split export have no header, so they are read as plain JSON. */
+    private void checkNoExportedVersion(Row row, Document document) {
+        JsonNode version = row.fields().get("version");
+        JsonNode attributes = row.fields().get("attributes");
+        if (version != null
+                && version.isIntegralNumber()
+                && attributes != null
+                && attributes.isObject()
+                && EXPORTED_FIELDS.containsAll(row.fields().keySet())
+                && feedColumns.versionColumn() == null
+                && findAttributeColumn("version") == null
+                && document.attributes().containsKey("version")) {
+            throw new IllegalArgumentException(
+                    "the row has the fields of an export or an upsert, where 'version' is no attribute; pass the parts"
+                            + " of a split export as one input (cat PARTS | tidemark import ... -), or pass"
+                            + " --version-column version or --attribute version");
         }
     }
 

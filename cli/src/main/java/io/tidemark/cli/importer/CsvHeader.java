@@ -77,7 +77,9 @@ final class CsvHeader {
                             .get();
                     List<String> names = splitRecord(text, format);
                     if (requiredColumns.stream().allMatch(column -> ColumnMapping.containsColumn(names, column))) {
-                        return new CsvHeader(lines.size(), format, names, requiredColumns.getFirst());
+                        CsvHeader header = new CsvHeader(lines.size(), format, names, requiredColumns.getFirst());
+                        header.checkTitles(fileName, lines.subList(0, startIndex), text);
+                        return header;
                     }
                 }
             }
@@ -87,6 +89,26 @@ final class CsvHeader {
                 "none of the first " + MAX_LINE_NUMBER
                         + " lines is a JSON object, or a CSV header with the columns " + requiredColumns
                         + "; name the file's columns with --id-column, --text-column and --attribute");
+    }
+
+    /** Refuses a line above the header that has the shape of a row, as after {@code sort}. In a title, a space follows a comma. */
+    private void checkTitles(String fileName, List<String> titles, String headerText) throws IOException {
+        for (int index = 0; index < titles.size(); index++) {
+            List<String> cells = splitRecord(titles.get(index), format);
+            if (cells.size() == names.size()
+                    && getId(cells).codePoints().anyMatch(Character::isLetterOrDigit)
+                    && cells.stream().filter(cell -> !cell.isEmpty()).count() > 1
+                    && (hasSpaceAfterDelimiter(headerText) || !hasSpaceAfterDelimiter(titles.get(index)))) {
+                throw new ImportException(
+                        fileName + ":" + (index + 1),
+                        "this line above the header at line " + lastLineNumber
+                                + " looks like a row; move the header above it, or remove it if it is a title");
+            }
+        }
+    }
+
+    private boolean hasSpaceAfterDelimiter(String line) {
+        return line.startsWith(" ", line.indexOf(format.getDelimiterString()) + 1);
     }
 
     /** Returns no cells unless {@code text} is exactly one record. */

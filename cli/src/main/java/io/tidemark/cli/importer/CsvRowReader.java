@@ -17,7 +17,6 @@ import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.StringNode;
 
@@ -277,9 +276,7 @@ final class CsvRowReader {
                 if (cell.isEmpty()) {
                     fields.putIfAbsent(name, NullNode.getInstance());
                 } else if (header.repeatedNames.contains(name)) {
-                    ArrayNode values = fields.get(name) instanceof ArrayNode earlier
-                            ? earlier
-                            : JsonNodeFactory.instance.arrayNode();
+                    ArrayNode values = fields.get(name) instanceof ArrayNode earlier ? earlier : new RepeatedCells();
                     fields.put(name, values.add(cell));
                 } else {
                     fields.put(name, StringNode.valueOf(cell));

@@ -6,19 +6,31 @@ import io.tidemark.client.Json;
 import io.tidemark.client.Patch;
 import io.tidemark.client.StoredDocument;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The upsert and the patches that write one row. Until its last patch, a document with a version has a marker attribute that
  * counts the committed parts. Without it, a repeated import could not tell the parts that were never written from those that a
- * later patch removed. See journal/bugs/import-skipped-row-patches.md.
+ * later patch removed. The marker also has a timestamp before the upsert, from which the feed shows other writers' patches. See journal/bugs/import-skipped-row-patches.md.
  */
 final class DocumentParts {
     private static final String MARKER_PREFIX = "_tidemark_incomplete_import_";
+    private static final Pattern MARKER_VALUE = Pattern.compile("(\\d{1,9})(?: after (\\d{1,18}))?");
+
+    /** @param startTs a timestamp before the commit of the upsert */
+    record Marker(int committedCount, long startTs) {
+        String formatValue() {
+            return committedCount + " after " + startTs;
+        }
+    }
 
     private final Operation operation;
     private final List<Map<String, Object>> parts;
@@ -35,8 +47,33 @@ final class DocumentParts {
                 : MARKER_PREFIX + Hashing.farmHashFingerprint64().hashBytes(Json.MAPPER.writeValueAsBytes(document));
     }
 
-    boolean hasMarker() {
-        return markerName != null;
+    /** Returns whether {@code upsert} has the first part of this row. */
+    boolean isUpsertOfRow(Document upsert) {
+        return upsert.id().equals(operation.getId()) && upsert.attributes().containsKey(markerName);
+    }
+
+    /** Returns whether {@code stored} has exactly the attributes of the first parts, apart from the marker. */
+    boolean hasOnlyFirstParts(StoredDocument stored) {
+        Map<String, Object> attributes = new HashMap<>(stored.attributes());
+        attributes.remove(markerName);
+        Map<String, Object> expected = new HashMap<>(parts.getFirst());
+        for (int index = 1; index < parts.size() && expected.size() < attributes.size(); index++) {
+            expected.putAll(parts.get(index));
+        }
+        return attributes.equals(expected);
+    }
+
+    /** Returns this row's marker in {@code stored}, or null. */
+    @Nullable
+    Marker findMarker(StoredDocument stored) {
+        Object value = markerName == null ? null : stored.attributes().get(markerName);
+        // Release 0.6.0 stored only the count.
+        Matcher fields = MARKER_VALUE.matcher(String.valueOf(value));
+        return fields.matches()
+                ? new Marker(
+                        Integer.parseInt(fields.group(1)),
+                        Long.parseLong(Objects.requireNonNullElse(fields.group(2), "0")))
+                : null;
     }
 
     boolean hasPatches() {
@@ -50,27 +87,28 @@ final class DocumentParts {
         return new Patch(patch.id(), attributes);
     }
 
-    Document createUpsert() {
+    Document createUpsert(long startTs) {
         Document document = operation.document();
         if (parts.size() == 1) {
             return document;
         }
         Map<String, Object> attributes = new LinkedHashMap<>(parts.getFirst());
         if (markerName != null) {
-            attributes.put(markerName, 1L);
+            attributes.put(markerName, new Marker(1, startTs).formatValue());
         }
         return document.withAttributes(attributes);
     }
 
-    /** Returns all patches that follow the upsert. */
+    /** Returns all patches that follow the upsert of a row without a marker. */
     List<Patch> listPatches() {
-        return createPatches(1, Set.of());
+        return createPatches(new Marker(1, 0), Set.of());
     }
 
     /** Returns the patches that complete {@code stored}, which has the row's version. They replace none of its values. */
     List<Patch> listMissingPatches(StoredDocument stored) {
-        if (markerName != null && stored.attributes().get(markerName) instanceof Number committedCount) {
-            return createPatches(committedCount.intValue(), stored.attributes().keySet());
+        Marker marker = findMarker(stored);
+        if (marker != null) {
+            return createPatches(marker, stored.attributes().keySet());
         }
         for (String name : stored.attributes().keySet()) {
             if (name.startsWith(MARKER_PREFIX)
@@ -96,7 +134,8 @@ final class DocumentParts {
         return markerName == null ? parts.size() : DocumentSize.findFirstUnmarkedIndex(operation.document(), parts);
     }
 
-    private List<Patch> createPatches(int committedCount, Set<String> omittedNames) {
+    private List<Patch> createPatches(Marker marker, Set<String> omittedNames) {
+        int committedCount = marker.committedCount();
         List<Patch> patches = new ArrayList<>();
         int firstUnmarkedIndex = Math.max(committedCount, findFirstUnmarkedIndex());
         for (int index = committedCount; index < parts.size(); index++) {
@@ -109,7 +148,9 @@ final class DocumentParts {
                     patches.add(new Patch(operation.getId(), attributes));
                     attributes.clear();
                 }
-                attributes.put(markerName, index + 1 < parts.size() ? index + 1L : null);
+                attributes.put(
+                        markerName,
+                        index + 1 < parts.size() ? new Marker(index + 1, marker.startTs()).formatValue() : null);
             }
             patches.add(new Patch(operation.getId(), attributes));
         }

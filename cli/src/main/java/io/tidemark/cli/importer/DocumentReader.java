@@ -50,18 +50,10 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
                 sink);
     }
 
-    /** Throws the first bad row of the regular files, or the first that {@code dryRunSink} refuses, if it {@link #mayInvalidateEarlierRows}. */
-    public void checkOptionsFitRows(List<ImportInput> inputs, OperationSink dryRunSink) throws IOException {
-        try {
-            for (ImportInput input : inputs) {
-                if (hasVersions() && input.isRegularFile()) {
-                    readOperations(input, dryRunSink);
-                }
-            }
-        } catch (ImportException badRow) {
-            if (mayInvalidateEarlierRows(badRow)) {
-                throw badRow;
-            }
+    /** Reads all rows without consuming them, which copies a pipe to a temporary file. Throws at the first bad one. */
+    public void previewOperations(List<ImportInput> inputs, OperationSink sink) throws IOException {
+        for (ImportInput input : inputs) {
+            readOperations(input.getName(), input.openPreview(), sink);
         }
     }
 

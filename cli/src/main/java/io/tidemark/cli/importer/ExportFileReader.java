@@ -48,7 +48,9 @@ final class ExportFileReader {
                 sink.addOperation(convertLine(line, fileName, lineNumber));
                 operationCount++;
             }
-            throw new ImportException(fileName + ":" + lineNumber, "the export is truncated after this line");
+            throw new ImportException(
+                    fileName + ":" + lineNumber,
+                    "the export is truncated after this line; if it was split, pass its parts as one input (cat PARTS | tidemark import ... -)");
         } catch (JacksonException exception) {
             if (exception.getCause() instanceof IOException cause) {
                 throw cause;

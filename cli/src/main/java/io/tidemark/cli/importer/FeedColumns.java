@@ -22,6 +22,9 @@ public record FeedColumns(
     public static final FeedColumns NONE = new FeedColumns(null, null, null);
 
     private static final Pattern INTEGER = Pattern.compile("[0-9]+(\\.0{1,2})?");
+    /** As dates, 1.1.10 and 2.2.01 would not keep the order of releases. */
+    private static final Pattern RELEASE_NUMBER = Pattern.compile("[0-9]{1,2}(\\.[0-9]{1,2}){2}");
+
     private static final Pattern DECIMAL = Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]+)?");
     private static final CharMatcher VECTOR_PADDING =
             CharMatcher.anyOf("[](){}").or(CharMatcher.whitespace());
@@ -42,6 +45,7 @@ public record FeedColumns(
             version = INTEGER.matcher(text).matches()
                     ? new BigDecimal(text).longValueExact()
                     : Timestamps.parseInstant(text)
+                            .filter(_ -> !RELEASE_NUMBER.matcher(text).matches())
                             .map(date -> convertToMicros(date, value))
                             .orElse(-1L);
         } catch (ArithmeticException tooLarge) {

@@ -34,6 +34,15 @@ public record ReplacedSettings(CollectionSettings replaced) {
         }
         Map<String, Integer> weights = new LinkedHashMap<>(Objects.requireNonNullElse(replaced.textFields(), Map.of()));
         for (TextFieldColumn column : options.textFields()) {
+            for (String name : weights.keySet()) {
+                if (name.equalsIgnoreCase(column.name()) && !weights.containsKey(column.name())) {
+                    throw new ImportException(
+                            options.collection(),
+                            "--text-field " + column.name()
+                                    + " would add a second field beside the existing one; pass --text-field " + name
+                                    + ", which also matches the column");
+                }
+            }
             weights.put(
                     column.name(), Objects.requireNonNullElse(column.weight(), weights.getOrDefault(column.name(), 1)));
         }

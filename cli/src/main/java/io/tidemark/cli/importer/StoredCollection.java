@@ -29,6 +29,13 @@ public interface StoredCollection {
         return message.contains("is not in the cluster's history") || message.contains("do not show the loss");
     }
 
+    /** Throws {@code failure} unless the snapshot or the feed position of a read has expired. */
+    static void requireExpiry(TidemarkClientException failure) {
+        if (!failure.getCode().equals("snapshot_expired")) {
+            throw failure;
+        }
+    }
+
     /** Returns the live documents of {@code operations} by id. */
     default Map<String, StoredDocument> getDocumentsById(
             List<Operation> operations, UnaryOperator<GetRequest> requestOptions) {

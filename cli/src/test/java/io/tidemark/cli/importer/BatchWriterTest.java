@@ -91,7 +91,7 @@ class BatchWriterTest {
                         random.nextInt(3) == 0,
                         "file",
                         row);
-                expected.resolveWrite(1, Batch.createRequest(List.of(operation)));
+                expected.resolveWrite(1, Batch.createRequest(List.of(operation), 0));
                 writer.addOperation(operation);
             }
             writer.flushBatches();

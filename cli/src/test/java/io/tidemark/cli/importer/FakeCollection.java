@@ -16,6 +16,7 @@ final class FakeCollection implements StoredCollection {
     private WriteResolver reference = new WriteResolver();
     private long lastCommitTs;
     private long resumedTs;
+    private long oldestRetainedTs;
     private boolean isNextReadExpired;
 
     synchronized void restoreEmptyBackup() {
@@ -31,6 +32,11 @@ final class FakeCollection implements StoredCollection {
 
     synchronized void restartCluster() {
         lastCommitTs += 5_000_000;
+    }
+
+    /** Ends the earlier snapshots and feed positions, as the switch of a reindex does. */
+    synchronized void expireHistory() {
+        oldestRetainedTs = ++lastCommitTs;
     }
 
     synchronized void expireNextRead() {
@@ -58,9 +64,9 @@ final class FakeCollection implements StoredCollection {
 
     @Override
     public synchronized List<StoredDocument> getDocuments(GetRequest request) {
-        if (isNextReadExpired) {
+        if (isNextReadExpired || (request.snapshotTs() != null && request.snapshotTs() < oldestRetainedTs)) {
             isNextReadExpired = false;
-            throw new TidemarkClientException(410, new ApiError("snapshot_expired", "expired", false, null), null);
+            throw createExpiry();
         }
         return listDocuments().stream()
                 .filter(document -> request.ids().contains(document.id()))
@@ -74,10 +80,17 @@ final class FakeCollection implements StoredCollection {
 
     @Override
     public synchronized ChangesResponse getChanges(long afterTs) {
+        if (afterTs < oldestRetainedTs) {
+            throw createExpiry();
+        }
         return changes.stream()
                 .filter(change -> change.commitTs() > afterTs)
                 .findFirst()
                 .map(change -> new ChangesResponse(List.of(change), change.commitTs()))
                 .orElse(new ChangesResponse(List.of(), lastCommitTs));
+    }
+
+    private static TidemarkClientException createExpiry() {
+        return new TidemarkClientException(410, new ApiError("snapshot_expired", "expired", false, null), null);
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
+import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
 import java.io.ByteArrayInputStream;
@@ -473,5 +474,62 @@ class InputFormatsTest {
                         "{'id':1,'title':'a','text':'b','vector':null,'deleted':null,'attributes':{'deleted':true}}"))
                 .hasMessageContainingAll("file:1", "'deleted' is null but has a value in 'attributes'");
         assertThat(operations).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1,refund\nid,text\nt-2,leak\n",
+                "apple,\"red, or green\"\nid,text\npear,green\n",
+                "1, refund\nid, text\n",
+                "1\t\tapp\nid\ttext\tteam\n"
+            })
+    void refusesARowAboveTheHeader(String content) {
+        assertThatThrownBy(() -> readDocuments(content)).hasMessageContainingAll("file:1", "above the header");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Tickets,", "Tickets, March 2026", ",March", "---,---", "Exported,by,Kim"})
+    void skipsATitleWithADelimiter(String title) throws IOException {
+        assertThat(readDocuments(title + "\nid,text\n1,refund\n")).containsExactly(new Document("1", "refund"));
+    }
+
+    @Test
+    void splitsTheCellsOfRepeatedColumnsButNoJsonArray() throws IOException {
+        mapping = new ColumnMapping(
+                "id", List.of("text"), List.of(AttributeColumn.parseOption("tags:split")), List.of(), FeedColumns.NONE);
+
+        assertThat(readDocuments("id,text,tags,tags\n1,refund,\"a, b\",c\n")
+                        .getFirst()
+                        .attributes())
+                .containsEntry("tags", List.of("a", "b", "c"));
+        assertThat(readJson("{'id':1,'text':'refund','tags':['a, b']}")
+                        .getFirst()
+                        .attributes())
+                .containsEntry("tags", List.of("a, b"));
+    }
+
+    @Test
+    void refusesToStoreTheVersionOfASplitExportAsAnAttribute() throws IOException {
+        String part = "{'id':'a','text':'refund','attributes':{},'version':5}";
+        assertThatThrownBy(() -> readJson(part)).hasMessageContainingAll("file:1", "--version-column", "--attribute");
+
+        mapping = new ColumnMapping(
+                "id", List.of("text"), List.of(AttributeColumn.parseOption("version")), List.of(), FeedColumns.NONE);
+        assertThat(readJson(part).getFirst().attributes()).containsEntry("version", 5L);
+        mapping =
+                new ColumnMapping("id", List.of("text"), List.of(), List.of(), new FeedColumns("version", null, null));
+        assertThat(readJson(part).getFirst().version()).isEqualTo(5);
+    }
+
+    @Test
+    void replacementRefusesATextFieldInAnotherLetterCase() {
+        CollectionImport.Options options = new CollectionImport.Options(
+                "c", CollectionSettings.DEFAULT, List.of(TextFieldColumn.parseOption("subject")), false, null);
+        ReplacedSettings replaced =
+                new ReplacedSettings(CollectionSettings.DEFAULT.withTextFields(Map.of("Subject", 3)));
+
+        assertThatThrownBy(() -> replaced.inheritSettings(CollectionSettings.DEFAULT, options, false))
+                .hasMessageContaining("--text-field Subject");
     }
 }

@@ -11,7 +11,6 @@ import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.VersionUnit;
 import io.tidemark.client.WriteRequest;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Instant;
@@ -203,7 +202,7 @@ class VersionedImportTest {
     @Test
     void repeatedImportCompletesADocumentWhosePatchesWereInterrupted() {
         Document document = createDocument(600, "x");
-        collection.commitWrite(Batch.createRequest(List.of(new Operation(document, false, "file", 1))));
+        collection.commitWrite(Batch.createRequest(List.of(new Operation(document, false, "file", 1)), 0));
 
         importDocument(document);
 
@@ -290,7 +289,6 @@ class VersionedImportTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "resumed_import_restores_removed_attribute", message = "the attributes after the repetition")
     void repeatedImportKeepsARemovalOfALaterPartsAttribute() {
         Document document = createDocument(900, "x");
         interruptImport(document, 1);
@@ -301,6 +299,85 @@ class VersionedImportTest {
         assertThat(collection.listDocuments().getFirst().attributes())
                 .as("the attributes after the repetition")
                 .doesNotContainKey("a899");
+    }
+
+    @Test
+    void repeatedImportWritesAnAttributeThatAPatchOfTheEarlierDocumentRemoved() {
+        Document document = createDocument(900, "x");
+        interruptImport(document, 1);
+        Document upsert = collection.listDocuments().getFirst().toDocument();
+        collection = new FakeCollection();
+        collection.commitWrite(WriteRequest.ofUpserts(List.of(new Document("a", "old").withVersion(4L))));
+        collection.commitWrite(WriteRequest.ofPatches(List.of(new Patch("a", Map.of()).withRemoval("a899"))));
+        collection.commitWrite(WriteRequest.ofUpserts(List.of(upsert)));
+
+        importDocument(document);
+
+        assertThat(collection.listDocuments().getFirst().attributes()).isEqualTo(document.attributes());
+    }
+
+    @Test
+    void repeatedImportWithoutTheFeedCompletesOnlyAnUnchangedDocument() {
+        Document document = createDocument(900, "x");
+        for (int writeCount = 1; writeCount <= 3; writeCount++) {
+            collection = new FakeCollection();
+            interruptImport(document, writeCount);
+            collection.expireHistory();
+            importDocument(document);
+            assertThat(collection.listDocuments().getFirst().attributes()).isEqualTo(document.attributes());
+
+            collection = new FakeCollection();
+            interruptImport(document, writeCount);
+            collection.commitWrite(
+                    WriteRequest.ofPatches(List.of(new Patch("a", Map.of("redacted", true)).withRemoval("a899"))));
+            collection.expireHistory();
+            assertThatThrownBy(() -> importDocument(document)).hasMessageContaining("another writer has changed");
+            assertThat(collection.listDocuments().getFirst().attributes()).doesNotContainKey("a899");
+        }
+    }
+
+    @Test
+    void reindexDuringALargeRowRepeatsNoUpsertWithoutAVersion() {
+        Document large = createDocument(900, "x").withVersion(null);
+        for (String laterId : List.of("a", "small")) {
+            for (int writeCount = 1; writeCount <= 3; writeCount++) {
+                collection = new FakeCollection();
+                AtomicInteger remainingCount = new AtomicInteger(writeCount);
+                writer = new BatchWriter(
+                        request -> {
+                            long commitTs = collection.commitWrite(request);
+                            if (remainingCount.decrementAndGet() == 0) {
+                                collection.commitWrite(WriteRequest.ofUpserts(List.of(new Document(laterId, "later"))));
+                                collection.expireHistory();
+                            }
+                            return commitTs;
+                        },
+                        collection,
+                        _ -> {},
+                        new ImportCounts(),
+                        10,
+                        1);
+                for (Document row : List.of(
+                        large, new Document("small", "row"), new Document("versioned", "row").withVersion(1L))) {
+                    writer.addOperation(new Operation(row, false, "file", 1));
+                }
+                writer.flushBatches();
+
+                assertThat(collection.listDocuments())
+                        .extracting(StoredDocument::toDocument)
+                        .filteredOn(document -> !document.id().equals("versioned"))
+                        .containsExactlyInAnyOrder(
+                                new Document(laterId, "later"),
+                                laterId.equals("a") ? new Document("small", "row") : large);
+            }
+        }
+    }
+
+    @Test
+    void refusesADottedReleaseNumberAsAVersion() {
+        assertThatThrownBy(() -> importRows(1, "1.1.10,a,stored,false\n")).hasMessageContainingAll("file:2", "1.1.10");
+        importRows(1, "13.1.2010,a,stored,false\n");
+        assertThat(listTexts()).containsExactly("stored");
     }
 
     /** Commits {@code requests} after the first {@code writeCount} writes of the import. */

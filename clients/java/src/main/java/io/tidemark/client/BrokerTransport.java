@@ -280,7 +280,9 @@ final class BrokerTransport implements AutoCloseable {
         try {
             if (response.status() == 200) {
                 if (hasField(response.body(), call.requiredField())) {
-                    return Json.MAPPER.readValue(response.body(), responseType);
+                    return responseType == byte[].class
+                            ? responseType.cast(response.body())
+                            : Json.MAPPER.readValue(response.body(), responseType);
                 }
             } else {
                 JsonNode error = Json.MAPPER.readTree(response.body()).path("error");

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -209,7 +210,30 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** Returns the page as the broker sent it. A {@link Hit} does not tell an absent text from an empty one. */
     public JsonNode searchJson(String collection, SearchRequest request) {
-        return executeSearch(collection, request, JsonNode.class);
+        byte[] body = executeSearch(collection, request, byte[].class);
+        JsonNode response = Json.MAPPER.readTree(body);
+        if (response.hasNonNull("facets")) {
+            restoreExactBounds(response.get("facets"), body);
+        }
+        return response;
+    }
+
+    /** An interval's bound can have more digits than a float64. Other decimals stay float64, which has a negative zero. */
+    private static void restoreExactBounds(JsonNode facets, byte[] body) {
+        JsonNode exactFacets = Json.MAPPER
+                .reader()
+                .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                .readTree(body)
+                .get("facets");
+        facets.forEachEntry((field, counts) -> {
+            for (int index = 0; index < counts.size(); index++) {
+                JsonNode rounded = counts.get(index).path("value");
+                JsonNode exact = exactFacets.get(field).get(index).path("value");
+                if (rounded.isDouble() && rounded.decimalValue().compareTo(exact.decimalValue()) != 0) {
+                    ((ObjectNode) counts.get(index)).set("value", exact);
+                }
+            }
+        });
     }
 
     private <T> T executeSearch(String collection, SearchRequest request, Class<T> responseType) {

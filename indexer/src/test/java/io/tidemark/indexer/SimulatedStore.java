@@ -2,6 +2,7 @@ package io.tidemark.indexer;
 
 import com.google.common.collect.Maps;
 import io.tidemark.indexer.store.ObjectKeys;
+import io.tidemark.storage.DeletionFence;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.StoreInstance;
 import java.io.ByteArrayInputStream;
@@ -28,6 +29,11 @@ final class SimulatedStore implements ObjectStore {
 
     /** Gets each key after its request has arrived, and before it is deleted. */
     Consumer<String> deletionListener = _ -> {};
+
+    /** False for the behavior of S3. */
+    boolean hasDeletionFences = true;
+
+    private int rollbackCount;
 
     /** Has every segment file that was ever uploaded. Only assertions read it. */
     private final Path archiveDirectory;
@@ -89,6 +95,27 @@ final class SimulatedStore implements ObjectStore {
             deletionListener.accept(key);
             objects.remove(key);
         }
+    }
+
+    void rollBack(Map<String, byte[]> copy) {
+        rollbackCount++;
+        objects.clear();
+        objects.putAll(copy);
+    }
+
+    @Override
+    public DeletionFence openDeletionFence() {
+        int expectedRollbackCount = rollbackCount;
+        return keys -> {
+            for (String key : keys) {
+                beginRequest();
+                deletionListener.accept(key);
+                if (hasDeletionFences && rollbackCount != expectedRollbackCount) {
+                    throw new IOException("The store was rolled back");
+                }
+                objects.remove(key);
+            }
+        };
     }
 
     @Override

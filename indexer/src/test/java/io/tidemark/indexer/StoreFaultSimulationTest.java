@@ -60,6 +60,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Mixes writes, merges, erasures, backups and bulk loads with faults of the store and crashes of the indexer. It runs the real controller
@@ -200,24 +201,40 @@ class StoreFaultSimulationTest {
         assertThat(store.objects.keySet()).containsAll(orphanKeys);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {".rows", ".text", "catalog-"})
+    void aRollbackJustBeforeADeletionLosesNothingThatTheLogCompletes(String keyPart) throws IOException {
+        startCluster(3);
+        checkRollbackBeforeDeletion(keyPart);
+    }
+
     @Test
     @ExpectedFailure(
             bug = "0.6-backup/n1_rollback_during_garbage_collection",
             message = "the damage after the rollback")
-    void aRollbackJustBeforeADeletionLosesNothingThatTheLogCompletes() throws IOException {
+    void aRollbackJustBeforeAnUnconditionalDeletionLosesNothingThatTheLogCompletes() throws IOException {
         startCluster(3);
+        store.hasDeletionFences = false;
+        checkRollbackBeforeDeletion(".rows");
+    }
+
+    private void checkRollbackBeforeDeletion(String keyPart) throws IOException {
         writeRecordsThatLeaveTheLog();
         Map<String, byte[]> copy = Map.copyOf(store.objects);
         SegmentInfo replaced = controller.getManifest(0).getSegments(0);
         commitEdit(indexer.mergeSegments(0, new MergePolicy.Merge(List.of(replaced), true), 1));
+        List<String> neededKeys = new ArrayList<>(ObjectKeys.listKeys(List.of(replaced)));
+        neededKeys.add(Checkpoints.listKeys(store).getLast());
         store.deletionListener = key -> {
-            if (key.equals(replaced.getName() + ".rows")) {
-                store.deletionListener = _ -> {};
-                store.objects.clear();
-                store.objects.putAll(copy);
+            if (key.contains(keyPart) && neededKeys.contains(key)) {
+                neededKeys.clear();
+                store.rollBack(copy);
             }
         };
-        runTicks(3);
+        for (int tick = 0; tick < 10 && !neededKeys.isEmpty(); tick++) {
+            runTicks(1);
+        }
+        assertThat(neededKeys).as("the keys whose deletion has not begun").isEmpty();
         restartIndexer(true);
         repairAllDamage();
 

@@ -39,6 +39,10 @@ final class LocalObjectStore implements ObjectStore {
     private static final String UPLOAD_PREFIX = ".upload-";
     private static final int MIN_WRITE_BACK_BYTES = 256 << 10;
 
+    private interface FileDeleter {
+        void deleteFile(Path file) throws IOException;
+    }
+
     private final Path directory;
     private final boolean areCopiesTemporary;
 
@@ -206,9 +210,38 @@ final class LocalObjectStore implements ObjectStore {
 
     @Override
     public void deleteObjects(List<String> keys) throws IOException {
+        deleteFiles(keys, Files::deleteIfExists);
+    }
+
+    @Override
+    public DeletionFence openDeletionFence() throws IOException {
+        TrashDirectory.emptyAll(directory);
+        TrashDirectory trash;
+        try {
+            trash = TrashDirectory.createIn(directory);
+        } catch (NoSuchFileException absent) {
+            throw explainAbsence(absent);
+        } catch (FileSystemException _) {
+            // A full disk or quota has no block for a directory, and only deletions free one.
+            return this::deleteObjects;
+        }
+        return new DeletionFence() {
+            @Override
+            public void deleteObjects(List<String> keys) throws IOException {
+                deleteFiles(keys, trash::deleteFile);
+            }
+
+            @Override
+            public void close() throws IOException {
+                Files.deleteIfExists(trash.path());
+            }
+        };
+    }
+
+    private void deleteFiles(List<String> keys, FileDeleter deleter) throws IOException {
         DeletionFailures failures = new DeletionFailures();
         for (String key : keys) {
-            failures.runDeletion(key, () -> Files.deleteIfExists(resolveKey(key)));
+            failures.runDeletion(key, () -> deleter.deleteFile(resolveKey(key)));
         }
         deleteUploads(Set.copyOf(keys)::contains, failures);
         syncPath(directory);

@@ -168,6 +168,11 @@ public interface ObjectStore extends AutoCloseable {
      */
     void deleteObjects(List<String> keys) throws IOException;
 
+    /** The default is for a store without a conditional deletion, and does not detect a rollback. */
+    default DeletionFence openDeletionFence() throws IOException {
+        return this::deleteObjects;
+    }
+
     /** Returns the sorted keys of the complete objects that start with {@code prefix}. */
     default List<String> listKeys(String prefix) throws IOException {
         return List.copyOf(listObjectSizes(prefix).keySet());

@@ -3,6 +3,8 @@ package io.tidemark.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.platform.DiskFullException;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
@@ -13,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +81,49 @@ class LocalObjectStoreTest {
                 assertThat(result.get()).isEqualTo("content");
             }
         }
+    }
+
+    @Test
+    void aFenceDeletesObjectsAndLeavesNoDirectory() throws IOException {
+        store.putObjects(Map.of("a", source, "b", source));
+        try (DeletionFence fence = store.openDeletionFence();
+                DeletionFence concurrent = store.openDeletionFence()) {
+            fence.deleteObjects(List.of("a", "absent"));
+            concurrent.deleteObjects(List.of("a"));
+            assertThat(store.listKeys("")).containsExactly("b");
+        }
+        assertThat(directory.resolve("store").toFile().list()).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFenceDeletesNothingAfterARollback(boolean replacesDirectory) throws IOException {
+        Path storeDirectory = directory.resolve("store");
+        store.putObjects(Map.of("a", source));
+        try (DeletionFence fence = store.openDeletionFence()) {
+            if (replacesDirectory) {
+                Files.move(storeDirectory, directory.resolve("abandoned"));
+                Files.createDirectory(storeDirectory);
+            } else {
+                MoreFiles.deleteDirectoryContents(storeDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+            Files.copy(source, storeDirectory.resolve("a"));
+
+            assertThatThrownBy(() -> fence.deleteObjects(List.of("a"))).hasMessageContaining("rolled back");
+        }
+        assertThat(store.listKeys("")).containsExactly("a");
+    }
+
+    @Test
+    void aFenceFinishesTheDeletionOfAKilledProcess() throws IOException {
+        Path trash = TrashDirectory.createIn(directory.resolve("store")).path();
+        Files.copy(source, trash.resolve("a"));
+        store.openDeletionFence().close();
+        assertThat(trash).isEmptyDirectory();
+
+        Files.setLastModifiedTime(trash, FileTime.fromMillis(0));
+        store.openDeletionFence().close();
+        assertThat(directory.resolve("store")).isEmptyDirectory();
     }
 
     @Test

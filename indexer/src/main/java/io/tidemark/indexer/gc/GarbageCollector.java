@@ -22,6 +22,7 @@ import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.indexer.task.StepLoop;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.NodeConfig;
+import io.tidemark.storage.DeletionFence;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.PartialDeletionException;
 import java.io.IOException;
@@ -37,6 +38,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +49,7 @@ import org.slf4j.LoggerFactory;
  * collectors are harmless: an unused object never becomes used again.
  *
  * <p>In a store that was rolled back or restored, the garbage can be the only copy of the data. An inventory therefore
- * precedes the deletions, and while damage is recorded, all earlier checkpoints stay, and so does what {@link DamageHold} selects.
+ * precedes the deletions, a {@link DeletionFence} precedes the inventory, and while damage is recorded, all earlier checkpoints stay, and so does what {@link DamageHold} selects.
  */
 public final class GarbageCollector {
     private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
@@ -82,8 +85,8 @@ public final class GarbageCollector {
     private boolean isScanPostponed;
 
     private long nextPostponedScanNanos;
-    /** Whether an inventory of the current pass precedes its deletions. */
-    private boolean hasPassInventory;
+    /** Null until an inventory of the current pass precedes its deletions. */
+    private @Nullable DeletionFence passFence;
 
     /** The collections that were being bulk-loaded at the latest pass. */
     private Set<Long> loadingIds = Set.of();
@@ -152,7 +155,6 @@ public final class GarbageCollector {
 
     /** Runs one pass. After {@link #start}, only the collector's own thread may call it. */
     public void collectGarbage() {
-        hasPassInventory = false;
         boolean isResponsible = hasFirstPartition() || hasTakenOver;
         if (isResponsible && detectEndedLoad()) {
             nextOrphanScanNanos = System.nanoTime();
@@ -165,6 +167,7 @@ public final class GarbageCollector {
         boolean areDiscardedDeleted = steps.runStep("discarded_objects", true, this::deleteDiscardedObjects);
         steps.runStep("expired_checkpoints", isResponsible, this::deleteExpiredCheckpoints);
         steps.runStep("released_objects", isResponsible, this::deleteReleasedObjects);
+        closePassFence();
         boolean areOrphansDue =
                 isScanPostponed ? !isDamageRecorded() || System.nanoTime() - nextPostponedScanNanos >= 0 : isScanDue;
         boolean areOrphansDeleted = steps.runStep("orphan_objects", areOrphansDue, this::deleteOrphans);
@@ -228,26 +231,36 @@ public final class GarbageCollector {
     }
 
     private void deleteDiscardedObjects() throws IOException {
-        deleteObjects(List.copyOf(discardedKeys), keys -> keys.forEach(discardedKeys::remove));
+        deleteObjects(store::deleteObjects, List.copyOf(discardedKeys), keys -> keys.forEach(discardedKeys::remove));
     }
 
     private void deleteExpiredCheckpoints() throws IOException {
         List<String> keys = Checkpoints.listKeys(store);
-        deleteObjects(selectAfterInventory(() -> checkpointWriter.selectExpiredCheckpoints(keys)), _ -> {});
+        deleteAfterInventory(() -> checkpointWriter.selectExpiredCheckpoints(keys), _ -> {});
     }
 
     private void deleteReleasedObjects() throws IOException {
         List<String> releasedKeys = awaitResult(controller.getGarbage(false)).getObjectKeysList();
-        deleteObjects(
-                selectAfterInventory(() -> checkpointWriter.selectDeletableKeys(releasedKeys)),
+        deleteAfterInventory(
+                () -> checkpointWriter.selectDeletableKeys(releasedKeys),
                 keys -> verifiedStore.submitFinding(Command.newBuilder()
                         .setConfirmDeletion(ConfirmDeletion.newBuilder().addAllObjectKeys(keys))));
     }
 
-    /** Returns the keys that {@code selector} returns after an inventory, or none if no inventory is due. */
-    private List<String> selectAfterInventory(IOSupplier<List<String>> selector) throws IOException {
-        hasPassInventory = hasPassInventory || (!selector.get().isEmpty() && inventory.tryCheckBeforeDeletion());
-        return hasPassInventory ? selector.get() : List.of();
+    /** Deletes the keys that {@code selector} returns after an inventory, or none if no inventory is due. */
+    private void deleteAfterInventory(IOSupplier<List<String>> selector, IOConsumer<List<String>> deletedKeyConsumer)
+            throws IOException {
+        if (passFence == null && !selector.get().isEmpty()) {
+            passFence = inventory.tryCheckBeforeDeletion();
+        }
+        if (passFence != null) {
+            deleteObjects(passFence, selector.get(), deletedKeyConsumer);
+        }
+    }
+
+    private void closePassFence() {
+        IOUtils.closeWhileHandlingException(passFence);
+        passFence = null;
     }
 
     /**
@@ -255,6 +268,12 @@ public final class GarbageCollector {
      * longer has, and whose checkpoint an operator may be copying last.
      */
     private void deleteOrphans() throws IOException {
+        try (DeletionFence fence = store.openDeletionFence()) {
+            deleteOrphans(fence);
+        }
+    }
+
+    private void deleteOrphans(DeletionFence fence) throws IOException {
         List<String> storedKeys = new ArrayList<>(store.listKeys(ObjectKeys.PREFIX));
         inventory.reportMissingObjects();
         // The view includes the edits of all finished tasks, which the state of the replying controller may lack.
@@ -266,6 +285,7 @@ public final class GarbageCollector {
         }
         Garbage garbage = awaitResult(controller.getGarbage(true));
         deleteObjects(
+                fence,
                 selectOrphans(storedKeys, garbage, key -> isTaskFinished(requestedScans, key)),
                 keys -> LOG.info("Deleted {} orphan objects", keys.size()));
         checkAttemptsKnown(storedKeys, garbage);
@@ -310,12 +330,13 @@ public final class GarbageCollector {
     }
 
     /** A key that cannot be deleted fails the call, but only after all others are deleted and passed on. */
-    private void deleteObjects(List<String> keys, IOConsumer<List<String>> deletedKeyConsumer) throws IOException {
+    private static void deleteObjects(
+            DeletionFence fence, List<String> keys, IOConsumer<List<String>> deletedKeyConsumer) throws IOException {
         PartialDeletionException failure = null;
         for (List<String> batch : Lists.partition(keys, DELETION_BATCH_SIZE)) {
             List<String> deletedKeys = new ArrayList<>(batch);
             try {
-                store.deleteObjects(batch);
+                fence.deleteObjects(batch);
             } catch (PartialDeletionException e) {
                 deletedKeys.removeAll(e.getFailedKeys());
                 failure = e;

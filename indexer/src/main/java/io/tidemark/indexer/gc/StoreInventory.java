@@ -13,6 +13,7 @@ import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.indexer.task.StepLoop;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.NodeConfig;
+import io.tidemark.storage.DeletionFence;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,18 +78,24 @@ public final class StoreInventory {
     }
 
     /**
-     * Takes an inventory for the garbage collector, on its thread. Returns false instead if that would list more than {@link
-     * #LISTED_KEYS_PER_SECOND}.
+     * Takes an inventory for the garbage collector, on its thread, and returns a fence that precedes it. Returns null
+     * instead if that would list more than {@link #LISTED_KEYS_PER_SECOND}.
      */
-    public boolean tryCheckBeforeDeletion() throws IOException {
+    public @Nullable DeletionFence tryCheckBeforeDeletion() throws IOException {
         long ts = view.getLatestCut().getTs();
         long intervalSeconds = Math.min(listedKeyCount / LISTED_KEYS_PER_SECOND, MAX_DELETION_DELAY.toSeconds());
         if (deletionCheckTs != 0 && ts - deletionCheckTs < TimeUnit.SECONDS.toMicros(intervalSeconds)) {
-            return false;
+            return null;
         }
         deletionCheckTs = ts;
-        reportMissingObjects();
-        return true;
+        DeletionFence fence = store.openDeletionFence();
+        try {
+            reportMissingObjects();
+            return fence;
+        } catch (IOException | RuntimeException failure) {
+            IOUtils.closeWhileHandlingException(fence);
+            throw failure;
+        }
     }
 
     private void runStep() {

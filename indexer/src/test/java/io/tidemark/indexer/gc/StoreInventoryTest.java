@@ -153,12 +153,12 @@ class StoreInventoryTest {
         for (int index = 0; index < 2000; index++) {
             Files.createFile(directory.resolve("store/a0-p0-" + index + ".rows"));
         }
-        assertThat(inventory.tryCheckBeforeDeletion()).isTrue();
+        assertThat(inventory.tryCheckBeforeDeletion()).isNotNull();
         assertThat(controller.getManifest(0).getDamageList()).hasSize(1);
 
         controller.advanceTimestamp(1_999_999);
-        assertThat(inventory.tryCheckBeforeDeletion()).isFalse();
+        assertThat(inventory.tryCheckBeforeDeletion()).isNull();
         controller.advanceTimestamp(1);
-        assertThat(inventory.tryCheckBeforeDeletion()).isTrue();
+        assertThat(inventory.tryCheckBeforeDeletion()).isNotNull();
     }
 }

@@ -7,6 +7,7 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.BackupMarker;
+import io.tidemark.storage.DeletionFence;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.StoreInstance;
 import java.io.IOException;
@@ -74,6 +75,24 @@ final class MarkedObjectStore implements ObjectStore {
     public void deleteObjects(List<String> keys) throws IOException {
         checkMarker();
         delegate.deleteObjects(keys);
+    }
+
+    @Override
+    public DeletionFence openDeletionFence() throws IOException {
+        checkMarker();
+        DeletionFence fence = delegate.openDeletionFence();
+        return new DeletionFence() {
+            @Override
+            public void deleteObjects(List<String> keys) throws IOException {
+                checkMarker();
+                fence.deleteObjects(keys);
+            }
+
+            @Override
+            public void close() throws IOException {
+                fence.close();
+            }
+        };
     }
 
     @Override

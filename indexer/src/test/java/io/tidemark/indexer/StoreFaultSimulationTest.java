@@ -71,6 +71,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  *   <li>No damage remains if a cache or the backup has the bytes, or if the log continues a complete checkpoint.
  *   <li>A recent copy of a healthy store is completed, however slowly it was taken.
  *   <li>No earlier checkpoint loses an object that the damaged collections can need, and no erased row outlasts its erasure.
+ *   <li>A collection that has lost rows stays recoverable from the earlier checkpoints: see {@link RecoveryChecker}.
  * </ol>
  *
  * <p>The system properties {@code simulation.firstSeed} and {@code simulation.seedCount} select other histories.
@@ -98,6 +99,7 @@ class StoreFaultSimulationTest {
     private FakeLog log;
     private SimulatedStore store;
     private StoreModel model;
+    private RecoveryChecker recoveryChecker;
     private SimulatedIndexer indexer;
     private Path backupDirectory;
     private long lastFaultTs;
@@ -143,6 +145,43 @@ class StoreFaultSimulationTest {
                 runStep();
             }
         });
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void aRestoredCopyStaysRecoverableWhileItsCollectionsAreDroppedOneByOne(long seed) throws IOException {
+        startCluster(seed);
+        writeRecordsThatLeaveTheLog();
+        startCopy();
+        copyObjects(copies.getLast(), Integer.MAX_VALUE);
+        for (int step = 0; step < 6; step++) {
+            switch (random.nextInt(4)) {
+                case 0 -> replaceCollection(selectElement(controller.listCollections("")));
+                case 1 -> reindexCollection();
+                default -> mergeSegments();
+            }
+        }
+        writeRecordsThatLeaveTheLog();
+        store.rollBack(copies.getLast().objects());
+        restartIndexer(true);
+        repairAllDamage();
+        assertThat(listDamagedSegments()).isNotEmpty();
+
+        while (!listDamagedSegments().isEmpty()) {
+            recoveryChecker.recordAffectedCollections();
+            replaceCollection(selectElement(selectElement(listDamagedSegments())
+                    .streamCollections(controller)
+                    .toList()));
+            repairAllDamage();
+            for (int step = 0; step < 8; step++) {
+                runTask(this::mergeSegments);
+            }
+            runTicks(35);
+            // A new process begins with an orphan scan.
+            restartIndexer(true);
+            runTicks(1);
+            repairAllDamage();
+        }
     }
 
     /** The first writes leave the log, and all later ones stay in it. */
@@ -337,6 +376,7 @@ class StoreFaultSimulationTest {
         log = new FakeLog(controller, TimeUnit.SECONDS.toMicros(1));
         store = new SimulatedStore(directory.resolve("archive"));
         model = new StoreModel(log, controller, directory.resolve("archive"));
+        recoveryChecker = new RecoveryChecker(controller, store, model);
         indexer = new SimulatedIndexer(config, controller, log, store);
         createCollections();
     }
@@ -402,8 +442,19 @@ class StoreFaultSimulationTest {
         }
     }
 
+    /** Drops one collection, and reuses its name. */
+    private void replaceCollection(Collection collection) {
+        submitCommand(Command.newBuilder()
+                .setDropCollection(DropCollection.newBuilder().setCollectionId(collection.getId())));
+        submitCommand(Command.newBuilder()
+                .setCreateCollection(CreateCollection.newBuilder()
+                        .setName(collection.getName())
+                        .setPartitionCount(1 + random.nextInt(PARTITION_COUNT))));
+    }
+
     /** Drops the collections of the lost segments, as a recovery does, and sometimes another one. */
     private void dropCollections() {
+        recoveryChecker.recordAffectedCollections();
         for (Collection collection : controller.listCollections("")) {
             if (random.nextInt(8) == 0
                     || listDamagedSegments().stream()
@@ -491,31 +542,33 @@ class StoreFaultSimulationTest {
 
     private void collectGarbage(boolean mayCrash) throws IOException {
         Set<String> protectedKeys = listProtectedKeys();
-        if (mayCrash) {
-            runWithCrash(indexer.collector::collectGarbage);
-        } else {
-            indexer.collector.collectGarbage();
-        }
+        recoveryChecker.checkCollection(
+                findDamageTs(),
+                mayCrash ? () -> runWithCrash(indexer.collector::collectGarbage) : indexer.collector::collectGarbage);
         assertThat(Sets.difference(protectedKeys, store.objects.keySet()))
                 .as("the objects of earlier checkpoints that were deleted during damage")
                 .isEmpty();
     }
 
     /** A missing object protects the checkpoints even before its segment is recorded as damaged. */
-    private Set<String> listProtectedKeys() throws IOException {
+    private long findDamageTs() {
         boolean hasUnrecordedDamage = controller.listManifests().stream()
                 .flatMap(manifest -> SegmentObject.listObjects(manifest).stream())
                 .anyMatch(object -> !store.objects.containsKey(object.getKey())
                         && listDamagedSegments().stream()
                                 .noneMatch(segment -> segment.listObjects().contains(object)));
-        long damageTs = hasUnrecordedDamage
+        return hasUnrecordedDamage
                 ? log.getLatestTs() + 1
                 : listDamagedSegments().stream()
                         .mapToLong(segment -> segment.damage().getDetectedTs())
                         .max()
                         .orElse(0);
+    }
+
+    /** Unlike {@link RecoveryChecker}, this covers checkpoints that only a backup or the log completes. */
+    private Set<String> listProtectedKeys() throws IOException {
         Set<String> keys = new TreeSet<>();
-        for (String key : new TreeSet<>(Checkpoints.listKeys(store)).headSet(Checkpoints.formatKey(damageTs))) {
+        for (String key : new TreeSet<>(Checkpoints.listKeys(store)).headSet(Checkpoints.formatKey(findDamageTs()))) {
             keys.add(key);
             Checkpoint checkpoint = Checkpoints.readCheckpoint(store, key);
             for (SegmentObject object : listMissingOrDamagedObjects()) {

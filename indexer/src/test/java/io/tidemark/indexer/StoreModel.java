@@ -66,9 +66,7 @@ final class StoreModel {
         assertThat(rows).as("the rows of all segments").hasSameSizeAs(new HashSet<>(rows));
 
         long oldestTs = Math.min(view.getGcHorizonTs(), manifest.getFlushedTs());
-        PartitionOptions options = new PartitionOptions(
-                SegmentCache.TEXT_COMPONENTS, () -> Retention.KEEP_ALL, Runnable::run, Runnable::run, 1);
-        try (PartitionIndex index = new PartitionIndex(segmentDirectory, segmentDirectory.resolve("runs"), options)) {
+        try (PartitionIndex index = createIndex()) {
             index.installManifest(manifest);
             for (Collection collection : view.listCollections("")) {
                 // A loaded collection has no record, and no snapshot, below its loaded_ts.
@@ -88,6 +86,27 @@ final class StoreModel {
                 }
             }
         }
+    }
+
+    /** Checks that {@code manifests} have every write of the collection that they have flushed, even if it is dropped. */
+    void verifyRecovery(List<PartitionManifest> manifests, Collection collection) throws IOException {
+        for (PartitionManifest manifest : manifests) {
+            try (PartitionIndex index = createIndex()) {
+                index.installManifest(manifest);
+                index.applyMutations(List.of(), collection.getLoadedTs());
+                verifySnapshot(
+                        index,
+                        manifest.getPartition(),
+                        collection.getId(),
+                        Math.max(manifest.getFlushedTs(), collection.getLoadedTs()));
+            }
+        }
+    }
+
+    private PartitionIndex createIndex() throws IOException {
+        PartitionOptions options = new PartitionOptions(
+                SegmentCache.TEXT_COMPONENTS, () -> Retention.KEEP_ALL, Runnable::run, Runnable::run, 1);
+        return new PartitionIndex(segmentDirectory, segmentDirectory.resolve("runs"), options);
     }
 
     private void verifySnapshot(PartitionIndex index, int partition, long collectionId, long snapshotTs) {

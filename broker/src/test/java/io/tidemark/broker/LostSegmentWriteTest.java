@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentDamage;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,5 +35,35 @@ class LostSegmentWriteTest extends BrokerFixture {
             controller.setManifest(manifest.clearDamage());
         }
         sendRequest("POST", TICKETS + "/write", DELETE_REQUEST).requireSuccess();
+    }
+
+    @Test
+    void aPartialRepairOpensAllButTheExcludedCollections() {
+        loadDocuments(20, 1);
+        long excludedId = controller.findCollection("tickets").getId();
+        long repairedId = controller.createCollection("articles", 1).getId();
+        PartitionManifest.Builder manifest = controller.getManifest(0).toBuilder();
+        manifest.addSegmentsBuilder()
+                .setName("a1-p0-0")
+                .addCollectionIds(excludedId)
+                .addCollectionIds(repairedId);
+        manifest.addDamageBuilder().setSegmentName("a1-p0-0").setState(SegmentDamage.State.LOST);
+        manifest.getPartialRepairBuilder()
+                .addReplacedSegments("a1-p0-0")
+                .addExcludedCollectionIds(excludedId)
+                .addSubstitutesBuilder()
+                .setName("a1-p0-1")
+                .addCollectionIds(repairedId);
+        controller.setManifest(manifest);
+
+        sendRequest("POST", "/v1/collections/articles/write", DELETE_REQUEST).requireSuccess();
+        assertThat(sendRequest("POST", TICKETS + "/write", DELETE_REQUEST).requireError(503, "unavailable"))
+                .contains("a1-p0-0");
+
+        manifest.addDamageBuilder().setSegmentName("a1-p0-1").setState(SegmentDamage.State.LOST);
+        controller.setManifest(manifest);
+        assertThat(sendRequest("POST", "/v1/collections/articles/write", DELETE_REQUEST)
+                        .requireError(503, "unavailable"))
+                .contains("a1-p0-1");
     }
 }

@@ -8,9 +8,11 @@ import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.PartialRepair;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.migration.LegacySegments;
@@ -40,8 +42,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -108,6 +112,9 @@ final class Coordinator {
 
     /** Partitions whose next flush must read a damaged or legacy segment. They leave the buffer, which they would fill for all. */
     private final BitSet blockedPartitions = new BitSet();
+
+    /** The partial repair of each partition, or the default instance, when it was last blocked. */
+    private final Map<Integer, PartialRepair> blockingRepairs = new HashMap<>();
 
     /** As {@link #blockedPartitions}, for failed downloads. No event ends those, so they return at {@link #resumeNanos}. */
     private final BitSet suspendedPartitions = new BitSet();
@@ -205,9 +212,11 @@ final class Coordinator {
                 && (!view.isIndexingPaused()
                         || assigned.stream().anyMatch(this::needsErasureFlush)
                         || assigned.stream().anyMatch(publicationFlush::needsFlush));
-        assigned.stream()
-                .forEach(partition -> states.get(partition)
-                        .setDamage(view.getManifest(partition).getDamageList()));
+        assigned.stream().mapToObj(view::getManifest).forEach(manifest -> {
+            PartitionTasks state = states.get(manifest.getPartition());
+            state.setDamage(manifest.getDamageList());
+            state.setReplacedNames(manifest.getPartialRepair().getReplacedSegmentsList());
+        });
         BitSet flushable = selectFlushablePartitions();
         if (buffer != null && !(isActive && buffer.isFollowing(flushable))) {
             closeBuffer();
@@ -284,8 +293,11 @@ final class Coordinator {
     private BitSet selectFlushablePartitions() {
         for (int partition : blockedPartitions.stream().toArray()) {
             PartitionManifest manifest = view.getManifest(partition);
+            // A new partial repair may have the rows that the flush reads.
             blockedPartitions.set(
-                    partition, hasDamagedOrdinarySegment(manifest) || LegacySegments.hasLegacySegment(manifest));
+                    partition,
+                    (hasDamagedOrdinarySegment(manifest) || LegacySegments.hasLegacySegment(manifest))
+                            && manifest.getPartialRepair().equals(blockingRepairs.get(partition)));
         }
         monitor.setBlockedPartitions(blockedPartitions);
         BitSet flushable = (BitSet) assignedPartitions.clone();
@@ -372,20 +384,19 @@ final class Coordinator {
             return;
         }
         boolean isConditional = slice.hasConditionalMutations(builder.getRetention());
-        if (isConditional && LegacySegments.hasLegacySegment(manifest)) {
+        PartitionManifest readManifest = slice.selectManifest(manifest, builder.getRetention());
+        List<DamagedSegment> damaged = DamagedSegment.listSegments(readManifest);
+        if ((isConditional && LegacySegments.hasLegacySegment(readManifest))
+                || damaged.stream()
+                        .anyMatch(segment -> !segment.isHistory()
+                                && slice.hasConditionalMutations(
+                                        id -> segment.mayHaveCollection(view, id) && !view.isCollectionDropped(id)))) {
             blockedPartitions.set(slice.partition());
-            return;
-        }
-        List<DamagedSegment> damaged = DamagedSegment.listSegments(manifest);
-        if (damaged.stream()
-                .anyMatch(segment -> !segment.isHistory()
-                        && slice.hasConditionalMutations(
-                                id -> segment.mayHaveCollection(view, id) && !view.isCollectionDropped(id)))) {
-            blockedPartitions.set(slice.partition());
+            blockingRepairs.put(slice.partition(), manifest.getPartialRepair());
             return;
         }
         List<SegmentInfo> olderSegments = isConditional
-                ? MergePolicy.listOrdinarySegments(manifest.getSegmentsList()).reversed().stream()
+                ? MergePolicy.listOrdinarySegments(readManifest.getSegmentsList()).reversed().stream()
                         .filter(older ->
                                 damaged.stream().map(DamagedSegment::info).noneMatch(older::equals))
                         .toList()
@@ -568,7 +579,7 @@ final class Coordinator {
     private void deleteStaleFiles() {
         for (int partition : staleCachePartitions.stream().toArray()) {
             List<SegmentInfo> segments = assignedPartitions.get(partition)
-                    ? view.getManifest(partition).getSegmentsList()
+                    ? PartialRepairs.listAllSegments(view.getManifest(partition))
                     : List.of();
             builder.getCache().retainOpenSegments(partition, segments);
             long maxCachedSize = getMaxCachedSize(partition);
@@ -584,7 +595,7 @@ final class Coordinator {
                             ? DamagedSegment.listSegments(manifest).stream()
                                     .map(DamagedSegment::info)
                                     .toList()
-                            : manifest.getSegmentsList());
+                            : PartialRepairs.listAllSegments(manifest));
             PartitionTasks state = states.get(partition);
             try {
                 builder.getCache()

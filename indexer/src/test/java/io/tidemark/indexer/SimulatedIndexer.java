@@ -2,6 +2,7 @@ package io.tidemark.indexer;
 
 import com.google.common.collect.Lists;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.Mutation;
@@ -70,11 +71,13 @@ final class SimulatedIndexer implements AutoCloseable {
                 .toList();
         LogBuffer.Slice slice =
                 new LogBuffer.Slice(partition, mutations, manifest.getFlushedTs(), log.getLatestTs(), 0);
-        List<SegmentInfo> olderSegments =
-                MergePolicy.listOrdinarySegments(manifest.getSegmentsList()).reversed().stream()
-                        .filter(segment -> slice.hasConditionalMutations(id ->
-                                SegmentCollections.containsId(segment, id) && !controller.isCollectionDropped(id)))
-                        .toList();
+        List<SegmentInfo> olderSegments = MergePolicy.listOrdinarySegments(
+                        slice.selectManifest(manifest, publisher.getRetention()).getSegmentsList())
+                .reversed()
+                .stream()
+                .filter(segment -> slice.hasConditionalMutations(
+                        id -> SegmentCollections.containsId(segment, id) && !controller.isCollectionDropped(id)))
+                .toList();
         return createEdit(partition)
                 .setExpectedFlushedTs(slice.afterTs())
                 .setFlushedTs(slice.throughTs())
@@ -129,8 +132,9 @@ final class SimulatedIndexer implements AutoCloseable {
 
     void deleteStaleFiles() throws IOException {
         for (PartitionManifest manifest : controller.listManifests()) {
-            cache.retainOpenSegments(manifest.getPartition(), manifest.getSegmentsList());
-            cache.retainFiles(manifest.getPartition(), ObjectKeys.listKeys(manifest.getSegmentsList())::contains);
+            List<SegmentInfo> segments = PartialRepairs.listAllSegments(manifest);
+            cache.retainOpenSegments(manifest.getPartition(), segments);
+            cache.retainFiles(manifest.getPartition(), ObjectKeys.listKeys(segments)::contains);
         }
     }
 

@@ -9,6 +9,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.cluster.SegmentCollections;
@@ -42,6 +43,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -208,6 +211,153 @@ class StoreFaultSimulationTest {
         assertThat(listDamagedSegments()).isEmpty();
     }
 
+    /** The load follows the backup, and its rows have no source. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void theOtherCollectionsOfALostLoadAreRepaired(long seed) throws IOException {
+        Collection loaded = mergeLoadAfterBackup(seed);
+        Map<String, byte[]> lostObjects = Map.copyOf(store.objects);
+        loseStoreAndRepair();
+        assertThat(listDamagedCollections()).containsExactly(loaded);
+
+        for (int index = 0; index < 30; index++) {
+            writeRecord(Iterables.get(
+                    Iterables.filter(controller.listCollections(""), other -> !other.equals(loaded)),
+                    index % COLLECTION_COUNT));
+        }
+        long writtenTs = log.getLatestTs();
+        runTicks(2);
+        runTask(this::mergeSegments);
+        assertThat(controller.listManifests()).allMatch(manifest -> manifest.getFlushedTs() >= writtenTs);
+        IOUtils.rm(backupDirectory);
+        Files.createDirectory(backupDirectory);
+        if (seed % 2 == 0) {
+            store.objects.putAll(lostObjects);
+        } else {
+            replaceCollection(loaded);
+        }
+        restartIndexer(true);
+        repairAllDamage();
+
+        assertThat(listDamagedSegments()).isEmpty();
+        assertThat(controller.listManifests()).noneMatch(PartitionManifest::hasPartialRepair);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "0.6-backup/n2_loaded_rows_not_repaired", message = "the collections that stay damaged")
+    void rowsThatWereLoadedAfterTheLastBackupAreRepaired() throws IOException {
+        var _ = mergeLoadAfterBackup(1);
+        loseStoreAndRepair();
+
+        assertThat(listDamagedCollections())
+                .as("the collections that stay damaged")
+                .isEmpty();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void partialRepairsChangeNoSnapshot(long seed) throws IOException {
+        var _ = mergeLoadAfterBackup(seed);
+        loseStoreAndRepair();
+        runSteps(STEP_COUNT / 4, () -> {
+            if (random.nextInt(10) == 0) {
+                advanceLoads();
+            } else {
+                runStep();
+            }
+        });
+    }
+
+    @Test
+    void aLoadThatIsMergedIntoAnIntactSegmentBlocksNoRepair() throws IOException {
+        startCluster(2);
+        writeRecordsThatLeaveTheLog();
+        writeBackup();
+        writeAndFlushRecords();
+        mergeAllSegments(0);
+        SegmentInfo lost = controller.getManifest(0).getSegments(0);
+        writeAndFlushRecords();
+        Collection loaded = loadCollection();
+        writeAndFlushRecords();
+        List<SegmentInfo> newer = new ArrayList<>(
+                MergePolicy.listOrdinarySegments(controller.getManifest(0).getSegmentsList()));
+        newer.remove(lost);
+        commitEdit(indexer.mergeSegments(0, new MergePolicy.Merge(newer, false), 1));
+        assertThat(controller.getManifest(0).getSegmentsList())
+                .contains(lost)
+                .anyMatch(
+                        segment -> segment.getLoadTs() == 0 && SegmentCollections.containsId(segment, loaded.getId()));
+
+        store.objects.remove(lost.getName() + ".rows");
+        store.objects.keySet().removeIf(Checkpoints::isKey);
+        restartIndexer(true);
+        repairAllDamage();
+
+        assertThat(listDamagedSegments()).isEmpty();
+    }
+
+    private Collection mergeLoadAfterBackup(long seed) throws IOException {
+        startCluster(seed);
+        writeRecordsThatLeaveTheLog();
+        writeBackup();
+        writeAndFlushRecords();
+        Collection loaded = loadCollection();
+        writeAndFlushRecords();
+        mergeAllSegments(0);
+        writeAndFlushRecords();
+        return loaded;
+    }
+
+    /** Returns a collection that has loaded rows in partition 0. */
+    private Collection loadCollection() throws IOException {
+        while (true) {
+            SimulatedLoad load = new SimulatedLoad(controller, store, directory.resolve("loads"), random, ID_COUNT);
+            while (load.isRunning()) {
+                load.finishTask(model);
+            }
+            Collection loaded =
+                    Collections.max(controller.listCollections(""), Comparator.comparingLong(Collection::getId));
+            if (controller.getManifest(0).getSegmentsList().stream()
+                    .anyMatch(segment -> SegmentCollections.containsId(segment, loaded.getId()))) {
+                return loaded;
+            }
+            submitCommand(Command.newBuilder()
+                    .setDropCollection(DropCollection.newBuilder().setCollectionId(loaded.getId())));
+        }
+    }
+
+    private void writeAndFlushRecords() throws IOException {
+        for (int index = 0; index < 15; index++) {
+            writeRecord();
+        }
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            commitEdit(indexer.flushPartition(partition));
+        }
+    }
+
+    private void mergeAllSegments(int partition) throws IOException {
+        List<SegmentInfo> segments = MergePolicy.listOrdinarySegments(
+                controller.getManifest(partition).getSegmentsList());
+        commitEdit(indexer.mergeSegments(partition, new MergePolicy.Merge(segments, true), 1));
+    }
+
+    private void loseStoreAndRepair() throws IOException {
+        store.objects.clear();
+        lastFaultTs = log.getLatestTs();
+        restartIndexer(true);
+        repairAllDamage();
+    }
+
+    private List<Collection> listDamagedCollections() {
+        return controller.listCollections("").stream()
+                .filter(collection -> controller.listManifests().stream()
+                        .flatMap(manifest ->
+                                DamagedSegment.listSegments(PartialRepairs.selectManifest(manifest, collection.getId()))
+                                        .stream())
+                        .anyMatch(segment -> segment.mayHaveCollection(collection)))
+                .toList();
+    }
+
     @Test
     void aLostSegmentHoldsNoReplacedObjectOfAnotherPartition() throws IOException {
         startCluster(1);
@@ -342,7 +492,11 @@ class StoreFaultSimulationTest {
 
     private void runHistory(long seed, IORunnable stepRunner) throws IOException {
         startCluster(seed);
-        for (int step = 0; step < STEP_COUNT; step++) {
+        runSteps(STEP_COUNT, stepRunner);
+    }
+
+    private void runSteps(int stepCount, IORunnable stepRunner) throws IOException {
+        for (int step = 0; step < stepCount; step++) {
             stepRunner.run();
             indexer.deleteStaleFiles();
             if (!listDamagedSegments().isEmpty() || !listCurrentKeys().stream().allMatch(store::isIntact)) {
@@ -410,7 +564,10 @@ class StoreFaultSimulationTest {
     }
 
     private void writeRecord() {
-        Collection collection = selectElement(controller.listCollections(""));
+        writeRecord(selectElement(controller.listCollections("")));
+    }
+
+    private void writeRecord(Collection collection) {
         if (collection.getIsLoading()) {
             return;
         }
@@ -594,7 +751,8 @@ class StoreFaultSimulationTest {
         List<SegmentInfo> segments =
                 new ArrayList<>(checkpoint.getManifests(object.partition()).getSegmentsList());
         SegmentInfo damaged = Iterables.find(
-                controller.listSegments(), segment -> segment.getName().equals(object.segmentName()));
+                PartialRepairs.listAllSegments(controller.getManifest(object.partition())),
+                segment -> segment.getName().equals(object.segmentName()));
         Set<Long> neededIds = new TreeSet<>();
         for (Collection collection : controller.listCollections("")) {
             if (Partitioning.hasPartition(collection, object.partition(), PARTITION_COUNT)) {
@@ -821,7 +979,10 @@ class StoreFaultSimulationTest {
     }
 
     private List<String> listCurrentKeys() {
-        return ObjectKeys.listKeys(controller.listSegments());
+        return controller.listManifests().stream()
+                .flatMap(manifest -> SegmentObject.listObjects(manifest).stream())
+                .map(SegmentObject::getKey)
+                .toList();
     }
 
     private <T> T selectElement(List<T> elements) {

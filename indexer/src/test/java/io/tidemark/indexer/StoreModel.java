@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.log.LogClient.Change;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Collection;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 
 /** Compares segment files with the result of applying every acknowledged write in order. */
 final class StoreModel {
@@ -59,6 +61,13 @@ final class StoreModel {
 
     /** Checks each distinct snapshot from the GC horizon through the manifest's {@code flushed_ts}. */
     void verifySnapshots(PartitionManifest manifest) throws IOException {
+        verifySnapshots(manifest, _ -> true);
+        if (manifest.hasPartialRepair()) {
+            verifySnapshots(PartialRepairs.applySubstitutes(manifest), id -> !PartialRepairs.isExcluded(manifest, id));
+        }
+    }
+
+    private void verifySnapshots(PartitionManifest manifest, LongPredicate isCollectionSelected) throws IOException {
         List<Row> rows = new ArrayList<>();
         for (SegmentInfo segment : manifest.getSegmentsList()) {
             rows.addAll(readRows(segment));
@@ -68,7 +77,8 @@ final class StoreModel {
         long oldestTs = Math.min(view.getGcHorizonTs(), manifest.getFlushedTs());
         try (PartitionIndex index = createIndex()) {
             index.installManifest(manifest);
-            for (Collection collection : view.listCollections("")) {
+            for (Collection collection :
+                    Iterables.filter(view.listCollections(""), live -> isCollectionSelected.test(live.getId()))) {
                 // A loaded collection has no record, and no snapshot, below its loaded_ts.
                 index.applyMutations(List.of(), collection.getLoadedTs());
                 verifySnapshot(
@@ -81,6 +91,7 @@ final class StoreModel {
                 long collectionId = change.record().getCollectionId();
                 if (change.commitTs() > oldestTs
                         && change.commitTs() <= manifest.getFlushedTs()
+                        && isCollectionSelected.test(collectionId)
                         && !view.isCollectionDropped(collectionId)) {
                     verifySnapshot(index, manifest.getPartition(), collectionId, change.commitTs());
                 }

@@ -13,10 +13,12 @@ import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentDamage;
+import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
+import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.testsupport.ExpectedFailure;
@@ -62,6 +64,41 @@ class LostSegmentTest extends ReaderFixture {
         restoreObject(object);
         reader = startReader(Role.KEYWORD_READER);
         verifyKeywordLane(reader, snapshotTs / 20);
+        verifyKeywordLane(reader, snapshotTs);
+    }
+
+    @Test
+    void servesTheSubstitutesOfAPartialRepairExceptForTheExcludedCollections() throws Exception {
+        cluster.isWorkloadConditional = true;
+        cluster.writeRecords(600);
+        Path object = loseSegment(_ -> true);
+        long snapshotTs = cluster.writeRecords(100);
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+        verifyRefusal(reader, snapshotTs);
+
+        PartitionManifest.Builder manifest = cluster.controller.getManifest(0).toBuilder();
+        SegmentInfo lost = manifest.getSegments(0);
+        SegmentInfo substitute = lost.toBuilder().setName("a1-p0-999").build();
+        for (SegmentFile file : lost.getFilesList()) {
+            Path source = object.resolveSibling(SegmentFiles.getFileName(lost, file));
+            Files.copy(
+                    source.equals(object) ? directory.resolve("backup") : source,
+                    object.resolveSibling(SegmentFiles.getFileName(substitute, file)));
+        }
+        manifest.getPartialRepairBuilder()
+                .addReplacedSegments(lost.getName())
+                .addSubstitutes(substitute)
+                .addExcludedCollectionIds(FakeCluster.COLLECTION_ID + 1);
+        cluster.controller.setManifest(manifest);
+
+        AWAIT.untilAsserted(() -> verifyKeywordLane(reader, snapshotTs));
+        assertThat(readCountFailure(reader, FakeCluster.COLLECTION_ID + 1, 30_000))
+                .contains("lacks the damaged segment");
+
+        Files.move(directory.resolve("backup"), object);
+        cluster.controller.setManifest(manifest.clearDamage().clearPartialRepair());
+        AWAIT.until(() ->
+                readCountFailure(reader, FakeCluster.COLLECTION_ID + 1, 1_000).isEmpty());
         verifyKeywordLane(reader, snapshotTs);
     }
 

@@ -14,12 +14,12 @@ import java.util.stream.Stream;
 
 /** A segment of a manifest with its damage record. */
 public record DamagedSegment(int partition, SegmentInfo info, SegmentDamage damage) {
-    /** Returns them in the manifest's order: oldest first, with history segments last. */
+    /** Returns them in the manifest's order: oldest first, then history segments, and substitutes last. */
     public static List<DamagedSegment> listSegments(PartitionManifest manifest) {
         if (manifest.getDamageCount() == 0) {
             return List.of();
         }
-        return manifest.getSegmentsList().stream()
+        return PartialRepairs.listAllSegments(manifest).stream()
                 .flatMap(segment -> manifest.getDamageList().stream()
                         .filter(damage -> damage.getSegmentName().equals(segment.getName()))
                         .map(damage -> new DamagedSegment(manifest.getPartition(), segment, damage)))

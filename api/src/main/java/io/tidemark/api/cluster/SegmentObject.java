@@ -22,7 +22,7 @@ public record SegmentObject(int partition, String segmentName, SegmentFile file)
     }
 
     public static List<SegmentObject> listObjects(PartitionManifest manifest) {
-        return listObjects(manifest.getPartition(), manifest.getSegmentsList());
+        return listObjects(manifest.getPartition(), PartialRepairs.listAllSegments(manifest));
     }
 
     public String getKey() {
@@ -30,7 +30,7 @@ public record SegmentObject(int partition, String segmentName, SegmentFile file)
     }
 
     public boolean isReferenced(ClusterView view) {
-        return view.getManifest(partition).getSegmentsList().stream()
+        return PartialRepairs.listAllSegments(view.getManifest(partition)).stream()
                 .anyMatch(segment -> segment.getName().equals(segmentName));
     }
 

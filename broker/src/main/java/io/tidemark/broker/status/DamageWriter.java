@@ -4,6 +4,7 @@ import static io.tidemark.broker.json.JsonArrays.writeStrings;
 
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.DamagedObject;
@@ -57,7 +58,13 @@ public final class DamageWriter {
             writeStrings(
                     json,
                     "collections",
-                    segment.streamCollections(view).map(Collection::getName).toList());
+                    segment.streamCollections(view)
+                            .filter(collection -> PartialRepairs.selectManifest(
+                                            view.getManifest(segment.partition()), collection.getId())
+                                    .getSegmentsList()
+                                    .contains(info))
+                            .map(Collection::getName)
+                            .toList());
             writeStrings(
                     json,
                     "stopped_nodes",

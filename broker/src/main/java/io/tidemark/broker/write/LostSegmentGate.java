@@ -4,6 +4,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
 
@@ -16,7 +17,8 @@ final class LostSegmentGate {
             return;
         }
         for (int partition : Partitioning.listPartitions(collection, view.getPartitionCount())) {
-            for (DamagedSegment segment : DamagedSegment.listSegments(view.getManifest(partition))) {
+            for (DamagedSegment segment : DamagedSegment.listSegments(
+                    PartialRepairs.selectManifest(view.getManifest(partition), collection.getId()))) {
                 if (segment.isLost() && !segment.isHistory() && segment.mayHaveCollection(collection)) {
                     throw new TidemarkException(
                             ErrorCode.UNAVAILABLE,

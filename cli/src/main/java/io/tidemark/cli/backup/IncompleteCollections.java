@@ -2,6 +2,7 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.api.CollectionNames;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.Checkpoint;
@@ -29,7 +30,7 @@ final class IncompleteCollections implements Predicate<Collection> {
                 .map(PartitionManifest::getPartition)
                 .toList();
         damagedSegments = backup.getManifestsList().stream()
-                .flatMap(manifest -> manifest.getSegmentsList().stream()
+                .flatMap(manifest -> PartialRepairs.listAllSegments(manifest).stream()
                         .map(segment -> new DamagedSegment(
                                 manifest.getPartition(), segment, SegmentDamage.getDefaultInstance())))
                 .filter(segment -> segment.affectsSnapshot(backup.getSnapshotTs())
@@ -45,8 +46,12 @@ final class IncompleteCollections implements Predicate<Collection> {
         return collection.getPublishedTs() > backup.getSnapshotTs()
                 || unflushedPartitions.stream().anyMatch(partition -> hasPartition(collection, partition))
                 || damagedSegments.stream()
-                        .anyMatch(segment ->
-                                hasPartition(collection, segment.partition()) && segment.mayHaveCollection(collection));
+                        .anyMatch(segment -> hasPartition(collection, segment.partition())
+                                && segment.mayHaveCollection(collection)
+                                && PartialRepairs.selectManifest(
+                                                backup.getManifests(segment.partition()), collection.getId())
+                                        .getSegmentsList()
+                                        .contains(segment.info()));
     }
 
     private boolean hasPartition(Collection collection, int partition) {

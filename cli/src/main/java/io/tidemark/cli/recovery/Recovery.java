@@ -5,8 +5,10 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.tidemark.api.cluster.AcceptedLosses;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.cli.backup.ParallelTasks;
 import io.tidemark.cli.bulk.BulkLoader;
@@ -31,6 +33,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
 import tools.jackson.databind.JsonNode;
@@ -111,11 +114,19 @@ public final class Recovery implements Closeable {
                                 recovery -> recovery.getPoint().collection().getFirstPartition()))
                         .toList(),
                 MAX_GROUP_SIZE);
-        retainsPartitions =
-                groups.size() > 1 && StoredPartition.canLoadAllPartitions(checkpoint, options.temporaryDirectory);
+        retainsPartitions = groups.size() > 1
+                && checkpoint.getManifestsList().stream().noneMatch(PartitionManifest::hasPartialRepair)
+                && StoredPartition.canLoadAllPartitions(checkpoint, options.temporaryDirectory);
         for (List<CollectionRecovery> group : groups) {
             for (int partition = 0; partition < checkpoint.getManifestsCount(); partition++) {
-                copyPartition(partition, group);
+                // The collections that a partial repair excludes read other segments.
+                PartitionManifest manifest = checkpoint.getManifests(partition);
+                for (List<CollectionRecovery> part : group.stream()
+                        .collect(Collectors.partitioningBy(recovery -> PartialRepairs.isExcluded(
+                                manifest, recovery.getPoint().collection().getId())))
+                        .values()) {
+                    copyPartition(partition, part);
+                }
             }
         }
         if (hasPublished) {

@@ -3,6 +3,7 @@ package io.tidemark.cli.recovery;
 import io.tidemark.api.CollectionNames;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Epochs;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.SegmentInfo;
@@ -239,9 +240,8 @@ final class RecoverySource {
             throw new IOException(checkpoint.key() + " has expired during the run; choose another --catalog");
         }
         Optional<StoredCheckpoint> newer = StoredCheckpoint.findNewest(store, newerKeys, _ -> true)
-                .filter(newest -> !newest.content()
-                        .getManifests(partition)
-                        .getSegmentsList()
+                .filter(newest -> !PartialRepairs.listAllSegments(
+                                newest.content().getManifests(partition))
                         .containsAll(damagedSegments));
         checkpoint = newer.orElse(checkpoint);
         return newer.isPresent();

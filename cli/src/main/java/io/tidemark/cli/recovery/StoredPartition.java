@@ -3,9 +3,11 @@ package io.tidemark.cli.recovery;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.cli.backup.ParallelTasks;
@@ -64,10 +66,14 @@ final class StoredPartition implements Closeable {
         directory.toFile().deleteOnExit();
         liveCollectionIds =
                 checkpoint.getCollectionsList().stream().map(Collection::getId).collect(Collectors.toSet());
-        segments = checkpoint.getManifests(partition).getSegmentsList().stream()
-                .filter(segment -> collections.stream().anyMatch(describeLoss(segment)::mayHaveCollection))
-                .sorted(Comparator.comparingLong(SegmentInfo::getThroughTs))
-                .toList();
+        PartitionManifest manifest = checkpoint.getManifests(partition);
+        boolean hasExcluded =
+                collections.stream().anyMatch(collection -> PartialRepairs.isExcluded(manifest, collection.getId()));
+        segments = (hasExcluded ? manifest : PartialRepairs.applySubstitutes(manifest))
+                .getSegmentsList().stream()
+                        .filter(segment -> collections.stream().anyMatch(describeLoss(segment)::mayHaveCollection))
+                        .sorted(Comparator.comparingLong(SegmentInfo::getThroughTs))
+                        .toList();
     }
 
     /** Downloads and verifies the segments that have one of {@code collections}. */
@@ -109,7 +115,11 @@ final class StoredPartition implements Closeable {
     /** Returns the keys of the objects that a recovery of {@code point} reads. */
     static Stream<String> streamNeededKeys(Checkpoint checkpoint, RecoveryPoint point) {
         return point.tsByPartition().entrySet().stream()
-                .flatMap(entry -> checkpoint.getManifests(entry.getKey()).getSegmentsList().stream()
+                .flatMap(entry -> PartialRepairs.selectManifest(
+                                checkpoint.getManifests(entry.getKey()),
+                                point.collection().getId())
+                        .getSegmentsList()
+                        .stream()
                         .filter(segment -> isNeeded(segment, point.collection(), entry.getValue())))
                 .flatMap(StoredPartition::streamObjects)
                 .map(SegmentObject::getKey);

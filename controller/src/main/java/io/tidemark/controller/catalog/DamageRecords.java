@@ -2,6 +2,7 @@ package io.tidemark.controller.catalog;
 
 import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.DamagedObject;
 import io.tidemark.api.proto.ManifestEdit;
@@ -30,7 +31,7 @@ public final class DamageRecords {
             return manifest;
         }
         PartitionManifest.Builder updated = manifest.toBuilder().clearDamage();
-        for (SegmentInfo segment : manifest.getSegmentsList()) {
+        for (SegmentInfo segment : PartialRepairs.listAllSegments(manifest)) {
             SegmentDamage previous = manifest.getDamageList().stream()
                     .filter(damage -> damage.getSegmentName().equals(segment.getName()))
                     .findFirst()
@@ -93,7 +94,10 @@ public final class DamageRecords {
                 .build();
     }
 
-    static PartitionManifest removeObsoleteRecords(PartitionManifest manifest) {
+    static PartitionManifest removeObsoleteRecords(PartitionManifest edited) {
+        PartitionManifest manifest = PartialRepairs.listCoveredDamage(edited).isEmpty()
+                ? edited.toBuilder().clearPartialRepair().build()
+                : edited;
         return manifest.toBuilder()
                 .clearDamage()
                 .addAllDamage(DamagedSegment.listSegments(manifest).stream()

@@ -3,15 +3,16 @@ package io.tidemark.controller.catalog;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.PartialRepair;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.proto.ViewUpdate;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -21,10 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The current manifest of each partition. Segments are listed by range, with history segments last. */
 public final class Manifests {
-    private static final Comparator<SegmentInfo> SEGMENT_ORDER = Comparator.comparing(Manifests::isHistory)
-            .thenComparingLong(SegmentInfo::getAfterTs)
-            .thenComparingLong(SegmentInfo::getThroughTs);
-
     private final ObjectLedger ledger;
     private final List<PartitionManifest> manifests;
     private long version;
@@ -67,9 +64,12 @@ public final class Manifests {
         PartitionManifest manifest = manifests.get(edit.getPartition());
         Set<String> currentNames =
                 manifest.getSegmentsList().stream().map(SegmentInfo::getName).collect(Collectors.toSet());
+        Set<String> referencedNames = PartialRepairs.listAllSegments(manifest).stream()
+                .map(SegmentInfo::getName)
+                .collect(Collectors.toSet());
         // A repeated edit names segments that are already in use. Those must not become garbage.
         List<SegmentInfo> newSegments = edit.getAddedSegmentsList().stream()
-                .filter(segment -> !currentNames.contains(segment.getName()) && !ledger.isRetired(segment))
+                .filter(segment -> !referencedNames.contains(segment.getName()) && !ledger.isRetired(segment))
                 .toList();
         Set<String> removedNames = Set.copyOf(edit.getRemovedSegmentsList());
         PartitionManifest edited = manifest.toBuilder()
@@ -79,22 +79,48 @@ public final class Manifests {
                                 manifest.getSegmentsList().stream()
                                         .filter(segment -> !removedNames.contains(segment.getName())),
                                 newSegments.stream())
-                        .sorted(SEGMENT_ORDER)
+                        .sorted(PartialRepairs.SEGMENT_ORDER)
                         .toList())
                 .build();
         if (!isAttemptValid(edit)
                 || !isFlushValid(edit, manifest, ts)
                 || newSegments.size() != edit.getAddedSegmentsCount()
                 || !currentNames.containsAll(removedNames)
+                || !PartialRepairs.permitsEdit(manifest, edit)
                 || !hasValidRanges(edited)) {
             newSegments.forEach(segment -> ledger.retireSegment(segment, 0));
             return false;
         }
+        if (edit.getExcludedCollectionIdsCount() > 0) {
+            return applyPartialRepair(manifest, edit, ts, changes);
+        }
         if (!removedNames.isEmpty()) {
             mergeCount++;
         }
+        if (PartialRepairs.rewritesReplacedSegments(manifest, edit)) {
+            PartitionManifest.Builder extended = edited.toBuilder();
+            newSegments.forEach(segment -> extended.getPartialRepairBuilder().addReplacedSegments(segment.getName()));
+            edited = extended.build();
+        }
         newSegments.forEach(this::trackExpiry);
         replaceManifest(DamageRecords.applyHorizons(edited, edit, ts), ts, changes);
+        return true;
+    }
+
+    private boolean applyPartialRepair(
+            PartitionManifest manifest, ManifestEdit edit, long ts, ViewUpdate.Builder changes) {
+        PartitionManifest repaired = manifest.toBuilder()
+                .setPartialRepair(PartialRepair.newBuilder()
+                        .addAllReplacedSegments(edit.getRemovedSegmentsList())
+                        .addAllSubstitutes(edit.getAddedSegmentsList())
+                        .addAllExcludedCollectionIds(edit.getExcludedCollectionIdsList()))
+                .build();
+        if (PartialRepairs.listCoveredDamage(repaired).isEmpty()) {
+            // The objects have returned meanwhile.
+            edit.getAddedSegmentsList().forEach(segment -> ledger.retireSegment(segment, 0));
+            return false;
+        }
+        replaceManifest(repaired, ts, changes);
         return true;
     }
 
@@ -111,8 +137,12 @@ public final class Manifests {
             List<SegmentInfo> ordinary = manifest.getSegmentsList().stream()
                     .filter(other -> !isHistory(other))
                     .toList();
-            boolean isLargest = segment.getKeyCount()
-                    > ordinary.stream().mapToLong(SegmentInfo::getKeyCount).sum();
+            // The first bound may be inside the range of a substitute.
+            boolean isLargest = !manifest.hasPartialRepair()
+                    && segment.getKeyCount()
+                            > ordinary.stream()
+                                    .mapToLong(SegmentInfo::getKeyCount)
+                                    .sum();
             int index = isLargest ? 0 : ordinary.size();
             long boundTs = index < ordinary.size() ? ordinary.get(index).getAfterTs() : manifest.getFlushedTs();
             attached.addSegments(
@@ -206,7 +236,7 @@ public final class Manifests {
 
     public List<String> listSegmentNames() {
         return manifests.stream()
-                .flatMap(manifest -> manifest.getSegmentsList().stream())
+                .flatMap(manifest -> PartialRepairs.listAllSegments(manifest).stream())
                 .map(SegmentInfo::getName)
                 .toList();
     }
@@ -214,12 +244,14 @@ public final class Manifests {
     private void replaceManifest(PartitionManifest edited, long ts, ViewUpdate.Builder changes) {
         PartitionManifest previous = manifests.get(edited.getPartition());
         List<SegmentInfo> previousSegments = previous.getSegmentsList();
-        PartitionManifest manifest = DamageRecords.removeObsoleteRecords(
-                previousSegments.equals(edited.getSegmentsList()) && previous.getLoadTs() == edited.getLoadTs()
-                        ? edited
-                        : edited.toBuilder().setVersion(++version).build());
-        previousSegments.stream()
-                .filter(segment -> !edited.getSegmentsList().contains(segment))
+        PartitionManifest cleaned = DamageRecords.removeObsoleteRecords(edited);
+        List<SegmentInfo> previousReferences = PartialRepairs.listAllSegments(previous);
+        List<SegmentInfo> references = PartialRepairs.listAllSegments(cleaned);
+        PartitionManifest manifest = previousReferences.equals(references) && previous.getLoadTs() == edited.getLoadTs()
+                ? cleaned
+                : cleaned.toBuilder().setVersion(++version).build();
+        previousReferences.stream()
+                .filter(segment -> !references.contains(segment))
                 .forEach(segment -> ledger.retireSegment(segment, ts));
         manifests.set(manifest.getPartition(), manifest);
         damagedSegments = null;

@@ -425,7 +425,9 @@ public final class Erasures {
 
     private boolean isUnmerged(Erasure erasure, PartitionManifest manifest) {
         long droppedTs = Math.min(getDroppedTs(manifest.getPartition()), erasure.getTs());
+        // No merge rewrites the substitutes of a partial repair.
         return manifest.getFlushedTs() < erasure.getTs()
+                || manifest.hasPartialRepair()
                 || !ErasurePlans.selectMergeInputs(manifest, createTarget(erasure, manifest, droppedTs))
                         .isEmpty();
     }

@@ -5,6 +5,7 @@ import com.google.common.primitives.Bytes;
 import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Epochs;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.HistoryPosition;
@@ -76,7 +77,7 @@ public final class Checkpoints {
     /** Returns the object keys of all segments of {@code checkpoint}. */
     public static List<String> listSegmentKeys(Checkpoint checkpoint) {
         return checkpoint.getManifestsList().stream()
-                .flatMap(manifest -> ObjectKeys.listKeys(manifest.getSegmentsList()).stream())
+                .flatMap(manifest -> ObjectKeys.listKeys(PartialRepairs.listAllSegments(manifest)).stream())
                 .toList();
     }
 

@@ -2,9 +2,11 @@ package io.tidemark.indexer.flush;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.ResolvedMutation;
@@ -81,6 +83,17 @@ public final class LogBuffer implements LogClient.LogConsumer {
                     .filter(mutation -> isSelected.test(mutation.operation()))
                     .map(Mutation::collectionId)
                     .collect(Collectors.toSet());
+        }
+
+        /** Returns the manifest against which the conditional mutations are resolved. */
+        public PartitionManifest selectManifest(PartitionManifest manifest, Retention retention) {
+            return manifest.hasPartialRepair()
+                            && hasConditionalMutations(retention
+                                    .isCollectionDropped()
+                                    .negate()
+                                    .and(id -> PartialRepairs.isExcluded(manifest, id)))
+                    ? manifest
+                    : PartialRepairs.applySubstitutes(manifest);
         }
 
         /** Ignores dropped collections, whose rows are not written. */

@@ -10,6 +10,7 @@ import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
@@ -309,7 +310,7 @@ public final class GarbageCollector {
         ClusterView view = controller.getView();
         return IntStream.range(0, view.getPartitionCount())
                 .mapToObj(view::getManifest)
-                .flatMap(manifest -> ObjectKeys.listKeys(manifest.getSegmentsList()).stream())
+                .flatMap(manifest -> ObjectKeys.listKeys(PartialRepairs.listAllSegments(manifest)).stream())
                 .collect(Collectors.toSet());
     }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.Command;
@@ -161,7 +162,7 @@ public final class StoreInventory {
         }
         Map<String, Long> sizesByKey = new HashMap<>();
         for (PartitionManifest manifest : manifests) {
-            for (SegmentInfo segment : manifest.getSegmentsList()) {
+            for (SegmentInfo segment : PartialRepairs.listAllSegments(manifest)) {
                 sizesByKey.putAll(store.listObjectSizes(segment.getName() + "."));
             }
         }

@@ -27,6 +27,7 @@ public final class PartitionTasks {
     private final List<Task> tasks = new ArrayList<>();
     private final Map<Task.Kind, Backoff> backoffs = new EnumMap<>(Task.Kind.class);
     private List<SegmentDamage> damage = List.of();
+    private List<String> replacedNames = List.of();
 
     private record Backoff(long failureNanos, long delayNanos) {}
 
@@ -48,6 +49,11 @@ public final class PartitionTasks {
 
     public void setDamage(List<SegmentDamage> damage) {
         this.damage = damage;
+    }
+
+    /** A merge must not mix the segments that a partial repair has replaced with others. */
+    public void setReplacedNames(List<String> replacedNames) {
+        this.replacedNames = replacedNames;
     }
 
     public boolean usesFile(String key) {
@@ -130,6 +136,7 @@ public final class PartitionTasks {
         return isRepairing()
                 || LegacySegments.isLegacy(segment)
                 || damage.stream().map(SegmentDamage::getSegmentName).anyMatch(segment.getName()::equals)
+                || replacedNames.contains(segment.getName())
                 || isTaskInput(segment);
     }
 

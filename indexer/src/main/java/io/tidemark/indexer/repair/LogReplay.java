@@ -5,6 +5,7 @@ import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.Segment;
 import io.tidemark.indexer.flush.LogBuffer;
 import io.tidemark.indexer.store.SegmentCache;
@@ -47,27 +48,55 @@ final class LogReplay {
         return sharedPrefix.isEmpty() ? 0 : sharedPrefix.getLast().getThroughTs();
     }
 
+    /** Returns the current segments that the replacement replaces. */
+    List<SegmentInfo> listReplacedSegments() {
+        return listUnsharedSegments(current, base);
+    }
+
     /**
      * Writes and uploads the replacement of all current segments that the base does not share.
      *
-     * @param loadedSegments those that bulk loads have attached after the base
      * @param logTruncatedTs the partition must have no record between the base's {@code flushed_ts} and this timestamp
      */
-    Replacement writeReplacement(List<SegmentInfo> loadedSegments, long logTruncatedTs) throws IOException {
+    Replacement writeReplacement(MissingLoads loads, long logTruncatedTs) throws IOException {
+        LongPredicate isSkipped =
+                id -> loads.copiedIds().contains(id) || loads.excludedIds().contains(id);
         List<SegmentInfo> history = new ArrayList<>();
         // The newest inputs are the smallest, and the most likely to be missing.
         for (SegmentInfo input :
-                Iterables.concat(listUnsharedSegments(base, current).reversed(), loadedSegments)) {
-            if (!hasOnlyDroppedCollections(input)) {
-                (input.getExpiresTs() == 0 ? parts : history)
-                        .addAll(0, workspace.loadSegment(input, SegmentCache.COMPONENTS));
+                Iterables.concat(listUnsharedSegments(base, current).reversed(), loads.segments())) {
+            (input.getExpiresTs() == 0 ? parts : history).addAll(0, loadCollections(input, isSkipped.negate()));
+        }
+        List<SegmentInfo> copied = new ArrayList<>();
+        for (SegmentInfo input : listReplacedSegments()) {
+            if (SegmentCollections.streamIds(input).anyMatch(loads.copiedIds()::contains)) {
+                (input.getExpiresTs() == 0 ? copied : history)
+                        .addAll(loadCollections(input, loads.copiedIds()::contains));
             }
         }
-        workspace.readLog(Math.max(base.getFlushedTs(), logTruncatedTs), current.getFlushedTs(), this::writePart);
+        workspace.readLog(
+                Math.max(base.getFlushedTs(), logTruncatedTs),
+                current.getFlushedTs(),
+                slice -> writePart(slice, workspace.getRetention(isSkipped)));
+        // Only the order among the segments of one collection matters.
+        parts.addAll(0, copied);
         List<SegmentInfo> added = new ArrayList<>();
         added.addAll(workspace.mergeSegments(new MergePolicy.Merge(parts, sharedPrefix.isEmpty())));
         added.addAll(workspace.mergeSegments(new MergePolicy.Merge(history, true)));
-        return new Replacement(listUnsharedSegments(current, base), workspace.uploadSegments(added));
+        return new Replacement(listReplacedSegments(), workspace.uploadSegments(added), loads.excludedIds());
+    }
+
+    /** Returns at most one local segment, of the same kind and range, without the live collections that are not selected. */
+    private List<SegmentInfo> loadCollections(SegmentInfo segment, LongPredicate isSelected) throws IOException {
+        LongPredicate isLive = workspace.getRetention().isCollectionDropped().negate();
+        if (SegmentCollections.hasIds(segment)
+                && SegmentCollections.streamIds(segment).noneMatch(isLive.and(isSelected))) {
+            return List.of();
+        }
+        List<SegmentInfo> loaded = workspace.loadSegment(segment, SegmentCache.COMPONENTS);
+        return SegmentCollections.streamIds(segment).filter(isLive).allMatch(isSelected)
+                ? loaded
+                : workspace.filterSegments(loaded, isSelected);
     }
 
     /** Omits expired history segments. */
@@ -80,19 +109,13 @@ final class LogReplay {
                 .toList();
     }
 
-    private boolean hasOnlyDroppedCollections(SegmentInfo segment) {
-        return SegmentCollections.hasIds(segment)
-                && SegmentCollections.streamIds(segment)
-                        .allMatch(workspace.getRetention().isCollectionDropped());
-    }
-
-    private void writePart(LogBuffer.Slice slice) throws IOException {
-        parts.addAll(workspace.flushSlice(slice, openSources(slice).reversed()));
+    private void writePart(LogBuffer.Slice slice, Retention retention) throws IOException {
+        parts.addAll(workspace.flushSlice(slice, openSources(slice, retention).reversed(), retention));
     }
 
     /** Opens only what the slice's conditional mutations can read, so that another collection's damage blocks nothing. */
-    private List<Segment> openSources(LogBuffer.Slice slice) throws IOException {
-        LongPredicate isLive = workspace.getRetention().isCollectionDropped().negate();
+    private List<Segment> openSources(LogBuffer.Slice slice, Retention retention) throws IOException {
+        LongPredicate isLive = retention.isCollectionDropped().negate();
         List<Segment> sources = new ArrayList<>();
         for (SegmentInfo segment : Iterables.concat(sharedPrefix, parts)) {
             if (slice.hasConditionalMutations(isLive.and(

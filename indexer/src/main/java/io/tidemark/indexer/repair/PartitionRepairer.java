@@ -7,8 +7,6 @@ import io.tidemark.api.log.LogClient;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ReportDamage;
-import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.indexer.merge.SegmentPublisher;
 import io.tidemark.integrity.ControllerCalls;
 import io.tidemark.integrity.VerifiedStore;
@@ -78,14 +76,7 @@ public record PartitionRepairer(
             builder.discardSegments(replacement.added());
             return ManifestEdit.getDefaultInstance();
         }
-        long gcHorizonTs = controller.getView().getGcHorizonTs();
-        return ManifestEdit.newBuilder()
-                .addAllRemovedSegments(replacement.removed().stream()
-                        .filter(segment -> !MergePolicy.isExpired(segment, gcHorizonTs))
-                        .map(SegmentInfo::getName)
-                        .toList())
-                .addAllAddedSegments(replacement.added())
-                .build();
+        return replacement.createEdit(controller.getView().getGcHorizonTs());
     }
 
     /** Returns true if a node has a cached copy to upload, or an older segment, which a replay may read, awaits its repair. */

@@ -3,6 +3,7 @@ package io.tidemark.indexer.repair;
 import com.google.common.collect.Comparators;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentFile;
@@ -24,7 +25,8 @@ public final class RepairSchedule {
     /** A changed condition is a new key, so it does not wait for the retry of its predecessor. */
     private final Map<RepairCondition, Long> dueNanosByCondition = new HashMap<>();
 
-    private record RepairCondition(SegmentDamage damage, boolean hasOnlyDroppedCollections) {}
+    private record RepairCondition(
+            SegmentDamage damage, boolean hasOnlyDroppedCollections, long droppedCollectionCount) {}
 
     public RepairSchedule(Settings settings, ClusterView view) {
         this.settings = settings;
@@ -55,7 +57,12 @@ public final class RepairSchedule {
     }
 
     private RepairCondition getCondition(DamagedSegment segment) {
-        return new RepairCondition(segment.damage(), segment.hasOnlyDroppedCollections(view));
+        return new RepairCondition(
+                segment.damage(),
+                segment.hasOnlyDroppedCollections(view),
+                SegmentCollections.streamIds(segment.info())
+                        .filter(view::isCollectionDropped)
+                        .count());
     }
 
     private long getWaitNanos(DamagedSegment segment, long nowNanos) {

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.apache.lucene.util.IOConsumer;
 
 /**
@@ -126,28 +127,43 @@ final class RepairWorkspace implements AutoCloseable {
         return List.copyOf(openSegments.subList(startIndex, openSegments.size()));
     }
 
+    /** Returns the retention that also discards the collections that {@code isDiscarded} accepts. */
+    Retention getRetention(LongPredicate isDiscarded) {
+        Retention retention = getRetention();
+        return new Retention(
+                retention.gcHorizonTs(), retention.isCollectionDropped().or(isDiscarded));
+    }
+
     /** Writes at most one ordinary segment, because a history segment would not be adjacent to the other parts. */
-    List<SegmentInfo> flushSlice(LogBuffer.Slice slice, List<Segment> newestFirst) throws IOException {
+    List<SegmentInfo> flushSlice(LogBuffer.Slice slice, List<Segment> newestFirst, Retention retention)
+            throws IOException {
         return new SegmentWriter(getDirectory(), SegmentCache.COMPONENTS, Integer.MAX_VALUE)
                 .flushMutations(
-                        createName(),
-                        slice.mutations(),
-                        slice.afterTs(),
-                        slice.throughTs(),
-                        getRetention(),
-                        newestFirst);
+                        createName(), slice.mutations(), slice.afterTs(), slice.throughTs(), retention, newestFirst);
     }
 
     /** Merges loaded segments. */
     List<SegmentInfo> mergeSegments(MergePolicy.Merge merge) throws IOException {
+        return mergeSegments(merge, new SegmentWriter(getDirectory(), SegmentCache.COMPONENTS), getRetention());
+    }
+
+    /** Rewrites at most one loaded segment with only the selected collections. The result has the same kind and range. */
+    List<SegmentInfo> filterSegments(List<SegmentInfo> loaded, LongPredicate isSelected) throws IOException {
+        return mergeSegments(
+                new MergePolicy.Merge(loaded, false),
+                new SegmentWriter(getDirectory(), SegmentCache.COMPONENTS, Integer.MAX_VALUE),
+                getRetention(isSelected.negate()));
+    }
+
+    private List<SegmentInfo> mergeSegments(MergePolicy.Merge merge, SegmentWriter writer, Retention retention)
+            throws IOException {
         if (merge.inputs().isEmpty()) {
             return List.of();
         }
         List<IndexComponent<?>> components = SegmentCache.COMPONENTS;
         merge.inputs().forEach(input -> recordRead(input, components));
-        SegmentWriter writer = new SegmentWriter(getDirectory(), components);
         return cache.readSegments(
-                partition, merge.inputs(), components, () -> writer.mergeSegments(createName(), merge, getRetention()));
+                partition, merge.inputs(), components, () -> writer.mergeSegments(createName(), merge, retention));
     }
 
     /** Verifies every file that was read, and uploads {@code segments}, which this workspace wrote. */

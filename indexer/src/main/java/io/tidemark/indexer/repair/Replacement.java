@@ -1,7 +1,25 @@
 package io.tidemark.indexer.repair;
 
+import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.MergePolicy;
 import java.util.List;
+import java.util.Set;
 
-/** Segments that serve the same snapshots as those that they replace. */
-record Replacement(List<SegmentInfo> removed, List<SegmentInfo> added) {}
+/** Segments that serve the same snapshots as those that they replace, except in the collections {@code excludedIds}. */
+record Replacement(List<SegmentInfo> removed, List<SegmentInfo> added, Set<Long> excludedIds) {
+    Replacement(List<SegmentInfo> removed, List<SegmentInfo> added) {
+        this(removed, added, Set.of());
+    }
+
+    ManifestEdit createEdit(long gcHorizonTs) {
+        return ManifestEdit.newBuilder()
+                .addAllRemovedSegments(removed.stream()
+                        .filter(segment -> !MergePolicy.isExpired(segment, gcHorizonTs))
+                        .map(SegmentInfo::getName)
+                        .toList())
+                .addAllAddedSegments(added)
+                .addAllExcludedCollectionIds(excludedIds)
+                .build();
+    }
+}

@@ -4,11 +4,13 @@ import com.google.common.base.Throwables;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.ManifestOrder;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.CompactedLogException;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
@@ -22,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,9 @@ final class SegmentRepair {
     /** The manifest versions of the checkpoints that have failed as a base. */
     private final Set<Long> triedVersions = new HashSet<>();
 
+    /** Whether the result may be a partial repair. */
+    private boolean mayExclude;
+
     SegmentRepair(
             PartitionRepairer context,
             RepairWorkspace workspace,
@@ -60,22 +66,64 @@ final class SegmentRepair {
     /** Tries the sources from the cheapest on. Returns null if none applies. */
     @Nullable
     Replacement buildReplacement() throws IOException {
-        if (target.hasOnlyDroppedCollections(view)) {
-            return logSource(
-                    "nothing, because no snapshot needs it", new Replacement(List.of(target.info()), List.of()));
+        // A substitute is in no edit, so only a replay replaces it.
+        if (manifest.getSegmentsList().contains(target.info())) {
+            if (target.hasOnlyDroppedCollections(view)) {
+                return logSource(
+                        "nothing, because no snapshot needs it", new Replacement(List.of(target.info()), List.of()));
+            }
+            if (canRebuildFromIntactFiles()) {
+                return logSource("its intact files", rebuildFromIntactFiles());
+            }
+            Replacement rebuiltLoad = tryRebuildLoad();
+            if (rebuiltLoad != null) {
+                return rebuiltLoad;
+            }
         }
-        if (canRebuildFromIntactFiles()) {
-            return logSource("its intact files", rebuildFromIntactFiles());
+        Replacement replacement = tryBases();
+        if (replacement == null && needsPartialRepair()) {
+            mayExclude = true;
+            triedVersions.clear();
+            return tryBases();
         }
-        Replacement replacement = tryRebuildLoad();
-        PartitionManifest olderSegments = selectOlderSegments();
-        if (replacement == null && isContinuedByLog(olderSegments)) {
-            replacement = tryReplay("the log", olderSegments);
+        return replacement;
+    }
+
+    private @Nullable Replacement tryBases() throws IOException {
+        if (manifest.hasPartialRepair()) {
+            PartitionManifest substituted = PartialRepairs.applySubstitutes(manifest);
+            for (PartitionManifest base : List.of(substituted, selectOlderSegments(substituted))) {
+                Replacement replacement = isContinuedByLog(base)
+                        ? tryReplay(
+                                "the partial repair and the log",
+                                base,
+                                manifest.getPartialRepair().getExcludedCollectionIdsList())
+                        : null;
+                if (replacement != null) {
+                    return replacement;
+                }
+            }
         }
+        PartitionManifest olderSegments = selectOlderSegments(manifest);
+        Replacement replacement =
+                isContinuedByLog(olderSegments) ? tryReplay("the log", olderSegments, List.of()) : null;
         // Every later checkpoint has the damaged segment.
         return replacement != null
                 ? replacement
                 : checkpoints.tryCheckpoints(target.damage().getDetectedTs(), this::tryCheckpoint);
+    }
+
+    /** A cache gets its turn first. Intact substitutes are rewritten only for an excluded collection whose objects have returned. */
+    private boolean needsPartialRepair() {
+        if (!manifest.getSegmentsList().contains(target.info())) {
+            return true;
+        }
+        if (target.isHistory() || !target.isLost() || manifest.getLoadTs() == 0) {
+            return false;
+        }
+        return !PartialRepairs.isReplaced(manifest, target.info().getName())
+                || manifest.getPartialRepair().getExcludedCollectionIdsList().stream()
+                        .anyMatch(id -> !view.isCollectionDropped(id) && hasIntactRows(id, manifest.getSegmentsList()));
     }
 
     /** Replaces the unmerged segment of a reindex, which needs no record of its own partition. */
@@ -138,11 +186,11 @@ final class SegmentRepair {
     }
 
     /**
-     * Returns the longest part of the manifest before the target that is a manifest in its own right. It ends at a bound
+     * Returns the longest part of {@code whole} before the target that is a manifest in its own right. It ends at a bound
      * of an ordinary segment that no history segment spans.
      */
-    private PartitionManifest selectOlderSegments() {
-        List<SegmentInfo> segments = manifest.getSegmentsList();
+    private PartitionManifest selectOlderSegments(PartitionManifest whole) {
+        List<SegmentInfo> segments = whole.getSegmentsList();
         long flushedTs = MergePolicy.listOrdinarySegments(segments).stream()
                 .flatMapToLong(segment -> LongStream.of(segment.getAfterTs(), segment.getThroughTs()))
                 .filter(ts -> ts <= target.info().getAfterTs())
@@ -177,35 +225,89 @@ final class SegmentRepair {
             return null;
         }
         triedVersions.add(base.getVersion());
-        return tryReplay(key + " and the log", base);
+        return tryReplay(key + " and the log", base, List.of());
     }
 
-    /** Returns null if an object or a record is known to be gone. Any other failure fails the attempt. */
-    private @Nullable Replacement tryReplay(String source, PartitionManifest base) throws IOException {
+    /**
+     * Returns null if an object or a record is known to be gone. Any other failure fails the attempt.
+     *
+     * @param omittedIds the collections for which {@code base} is not valid
+     */
+    private @Nullable Replacement tryReplay(String source, PartitionManifest base, List<Long> omittedIds)
+            throws IOException {
+        if (base.getSegmentsList().contains(target.info()) && !canRebuildFromIntactFiles()) {
+            return null;
+        }
         LogReplay replay = new LogReplay(workspace, base, manifest);
-        List<SegmentInfo> loadedSegments = new ArrayList<>();
-        for (Collection collection : listMissingLoads(base)) {
-            Optional<SegmentInfo> intact = streamSegments(manifest, collection)
-                    .filter(segment -> segment.getLoadTs() != 0 && !segment.equals(target.info()))
-                    .findAny();
-            List<SegmentInfo> loaded =
-                    intact.isPresent() ? List.of(intact.get()) : rebuildLoad(collection, replay.getSharedThroughTs());
-            if (loaded == null) {
-                LOG.info(
-                        "Cannot repair segment {} from {}, which lacks the bulk load of collection {}",
-                        target.info().getName(),
-                        source,
-                        collection.getName());
-                return null;
-            }
-            loadedSegments.addAll(loaded);
+        MissingLoads loads = resolveMissingLoads(base, omittedIds, replay);
+        if (!loads.excludedIds().isEmpty() && !mayExclude) {
+            LOG.info(
+                    "Cannot repair segment {} from {}, which lacks the bulk load of the collections with ids {}",
+                    target.info().getName(),
+                    source,
+                    loads.excludedIds());
+            return null;
+        }
+        if (!isPermitted(new Replacement(replay.listReplacedSegments(), List.of(), loads.excludedIds()))) {
+            return null;
         }
         try {
-            return logSource(source, replay.writeReplacement(loadedSegments, logTruncatedTs));
+            return logSource(source, replay.writeReplacement(loads, logTruncatedTs));
         } catch (IOException e) {
             LOG.info("Cannot repair segment {} from {}: {}", target.info().getName(), source, describeMissingSource(e));
             return null;
         }
+    }
+
+    /** Returns true if the controller accepts the replacement, and it repairs one of the target's collections. */
+    private boolean isPermitted(Replacement replacement) {
+        ManifestEdit edit = replacement.createEdit(view.getGcHorizonTs());
+        boolean isSubstitute = !manifest.getSegmentsList().contains(target.info());
+        return PartialRepairs.permitsEdit(manifest, edit)
+                && (isSubstitute
+                        ? edit.getRemovedSegmentsList().containsAll(PartialRepairs.listCoveredDamage(manifest))
+                        : replacement.excludedIds().isEmpty()
+                                || target.streamCollections(view)
+                                        .anyMatch(collection ->
+                                                !replacement.excludedIds().contains(collection.getId())));
+    }
+
+    private MissingLoads resolveMissingLoads(PartitionManifest base, List<Long> omittedIds, LogReplay replay)
+            throws IOException {
+        MissingLoads loads = new MissingLoads(new ArrayList<>(), new TreeSet<>(), new TreeSet<>());
+        Set<Long> unloadedIds = new TreeSet<>(omittedIds);
+        for (Collection collection : listMissingLoads(base)) {
+            if (omittedIds.contains(collection.getId())) {
+                continue;
+            }
+            Optional<SegmentInfo> intact = streamSegments(manifest, collection)
+                    .filter(segment -> segment.getLoadTs() != 0 && !segment.equals(target.info()))
+                    .filter(segment -> !mayExclude || hasIntactRows(collection.getId(), List.of(segment)))
+                    .findAny();
+            List<SegmentInfo> loaded =
+                    intact.isPresent() ? List.of(intact.get()) : rebuildLoad(collection, replay.getSharedThroughTs());
+            if (loaded == null) {
+                unloadedIds.add(collection.getId());
+            } else {
+                loads.segments().addAll(loaded);
+            }
+        }
+        unloadedIds.stream()
+                .filter(id -> !view.isCollectionDropped(id))
+                .forEach(id -> (hasIntactRows(id, replay.listReplacedSegments())
+                                ? loads.copiedIds()
+                                : loads.excludedIds())
+                        .add(id));
+        return loads;
+    }
+
+    /** Returns true if those of {@code segments} that have the collection have their rows and text files. */
+    private boolean hasIntactRows(long collectionId, List<SegmentInfo> segments) {
+        return DamagedSegment.listSegments(manifest).stream()
+                .filter(damaged -> segments.contains(damaged.info())
+                        && SegmentCollections.containsId(damaged.info(), collectionId))
+                .noneMatch(damaged -> damaged.isFileDamaged(SegmentObject.ROWS_EXTENSION)
+                        || damaged.isFileDamaged(StoredTextComponent.INSTANCE.getFileExtension()));
     }
 
     /** Throws {@code failure} unless it shows that an object or a record is gone. */
@@ -240,7 +342,13 @@ final class SegmentRepair {
     }
 
     private Replacement logSource(String source, Replacement replacement) {
-        LOG.info("Replacing damaged segment {} from {}", target.info().getName(), source);
+        LOG.info(
+                "Replacing damaged segment {} from {}{}",
+                target.info().getName(),
+                source,
+                replacement.excludedIds().isEmpty()
+                        ? ""
+                        : ", except in the collections with ids " + replacement.excludedIds());
         return replacement;
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.reader.replica;
 
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ErasurePlans;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.SegmentFiles;
@@ -105,7 +106,7 @@ final class CacheErasureTracker implements Runnable {
     private List<Path> listUnreferencedFiles() throws IOException {
         Set<String> referencedNames = new HashSet<>(Set.of(DeltaCheckpoint.FILE_NAME));
         for (Replica replica : replicas.getReplicas()) {
-            for (SegmentInfo segment : view.getManifest(replica.getPartition()).getSegmentsList()) {
+            for (SegmentInfo segment : PartialRepairs.listAllSegments(view.getManifest(replica.getPartition()))) {
                 segment.getFilesList().forEach(file -> referencedNames.add(SegmentFiles.getFileName(segment, file)));
             }
         }

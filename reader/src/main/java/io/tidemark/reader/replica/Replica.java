@@ -5,9 +5,11 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.PartialRepair;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.io.DamagedBlockException;
@@ -67,6 +69,11 @@ final class Replica {
 
     /** The damaged segments that no installed manifest has. */
     private volatile List<DamagedSegment> omittedSegments = List.of();
+
+    /** The manifest's partial repair when the replica was loaded, or the default instance. */
+    private volatile PartialRepair partialRepair = PartialRepair.getDefaultInstance();
+    /** Whether the installed manifests have the substitutes of {@link #partialRepair}. */
+    private volatile boolean usesSubstitutes;
 
     private volatile boolean isInstalling;
     private volatile boolean isRetired;
@@ -128,7 +135,10 @@ final class Replica {
                             + " is not yet reloaded after an accepted loss");
         }
         for (DamagedSegment omitted : omittedSegments) {
-            if (omitted.affectsSnapshot(snapshotTs) && omitted.mayHaveCollection(view, collectionId)) {
+            boolean isNeeded = isSubstituted(omitted)
+                    ? partialRepair.getExcludedCollectionIdsList().contains(collectionId)
+                    : omitted.affectsSnapshot(snapshotTs) && omitted.mayHaveCollection(view, collectionId);
+            if (isNeeded) {
                 throw new TidemarkException(
                         ErrorCode.UNAVAILABLE,
                         "Cannot serve snapshot " + snapshotTs + ": partition " + partition
@@ -137,6 +147,13 @@ final class Replica {
                                 + " or replace the collection with `tidemark recover`");
             }
         }
+    }
+
+    private boolean isSubstituted(DamagedSegment segment) {
+        return usesSubstitutes
+                && partialRepair
+                        .getReplacedSegmentsList()
+                        .contains(segment.info().getName());
     }
 
     /** Without all segments, the runs' patches and versions may be wrong, so no later replica may restore them. */
@@ -156,6 +173,7 @@ final class Replica {
         return !isComplete()
                 && !isRetired
                 && (precedesLoss()
+                        || !view.getManifest(partition).getPartialRepair().equals(partialRepair)
                         || !listInfos(DamagedSegment.listSegments(view.getManifest(partition)))
                                 .containsAll(listInfos(omittedSegments)));
     }
@@ -360,7 +378,7 @@ final class Replica {
     }
 
     private Set<String> listRequiredKeys(PartitionManifest manifest) {
-        return listRequiredObjects(manifest.getSegmentsList()).stream()
+        return listRequiredObjects(PartialRepairs.listAllSegments(manifest)).stream()
                 .map(SegmentObject::getKey)
                 .collect(Collectors.toSet());
     }
@@ -380,9 +398,14 @@ final class Replica {
         // Deleting first frees a full disk of abandoned downloads. Installed segments stay mapped.
         store.getCache(segmentDirectory).retainObjects(keys::contains);
         if (installedVersion == NOT_LOADED) {
-            omittedSegments = listUnavailableSegments(manifest);
+            selectOmittedSegments(manifest);
         }
-        List<SegmentInfo> segments = new ArrayList<>(manifest.getSegmentsList());
+        if (usesSubstitutes && !manifest.getPartialRepair().equals(partialRepair)) {
+            // The repair has changed since this installation was scheduled, and the replica is reloaded.
+            return;
+        }
+        List<SegmentInfo> segments = new ArrayList<>(
+                (usesSubstitutes ? PartialRepairs.applySubstitutes(manifest) : manifest).getSegmentsList());
         segments.removeAll(listInfos(omittedSegments));
         List<SegmentObject> objects = listRequiredObjects(segments);
         Set<Path> corruptFiles = new HashSet<>();
@@ -432,6 +455,18 @@ final class Replica {
                 LOG.warn("{}; downloading it again", e.getMessage());
             }
         }
+    }
+
+    /** With substitutes, a replaced segment is among the omitted ones, and refuses the excluded collections. */
+    private void selectOmittedSegments(PartitionManifest manifest) throws IOException {
+        List<DamagedSegment> unavailable = listUnavailableSegments(manifest);
+        List<String> coveredNames = PartialRepairs.listCoveredDamage(manifest);
+        partialRepair = manifest.getPartialRepair();
+        usesSubstitutes = unavailable.stream()
+                .anyMatch(segment -> coveredNames.contains(segment.info().getName()));
+        omittedSegments = unavailable.stream()
+                .filter(segment -> usesSubstitutes || manifest.getSegmentsList().contains(segment.info()))
+                .toList();
     }
 
     /** Returns none unless a segment is lost, because a repair ends soon, and an incomplete replica is loaded twice. */

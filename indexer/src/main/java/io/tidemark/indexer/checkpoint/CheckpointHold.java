@@ -125,7 +125,7 @@ final class CheckpointHold {
             if (checkpoint != null) {
                 List<String> segmentKeys = held.damageHold() == null
                         ? Checkpoints.listSegmentKeys(checkpoint)
-                        : damageHold.selectSegmentKeys(checkpoint, view::getDroppedTs);
+                        : damageHold.selectSegmentKeys(checkpoint);
                 segmentKeysByCheckpoint.put(
                         held,
                         segmentKeys.stream().map(segmentKeyInterner::intern).toList());

@@ -7,55 +7,25 @@ import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 class DamageHoldTest {
-    private static final long DETECTED_TS = 10;
-
-    @ParameterizedTest
-    @CsvSource({"products, next", "archive, products"})
-    void holdsThePredecessorOfALostCollection(String name, String sourceName) {
-        DamageHold hold = createHold(createCollection(2, name).setSourceName(sourceName), List.of(0L, 0L, 1L));
-
-        assertThat(hold.selectSegmentKeys(createCheckpoint(), _ -> DETECTED_TS + 1))
-                .containsExactly("a1-p0-0.rows");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1, 11, true", "0, 9, true", "0, 0, true", "0, 11, false"})
-    void holdsADroppedCollectionUnlessItHasOutlastedTheDamageIntact(long damageCount, long droppedTs, boolean isHeld) {
-        DamageHold hold = createHold(createCollection(2, "other"), List.of(damageCount, 0L, 1L));
-
-        assertThat(hold.selectSegmentKeys(createCheckpoint(), _ -> droppedTs))
-                .isEqualTo(isHeld ? List.of("a1-p0-0.rows") : List.of());
-    }
-
-    private static Checkpoint createCheckpoint() {
+    /** The dropped collection may be the predecessor of the lost one, the source of its reindex, or another lost one. */
+    @Test
+    void holdsADroppedCollectionButNotAnIntactOne() {
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
-                .addCollections(createCollection(0, "products"))
-                .addCollections(createCollection(1, "tickets"));
+                .addCollections(createCollection(0, "dropped"))
+                .addCollections(createCollection(1, "intact"));
         for (int partition = 0; partition < 2; partition++) {
             checkpoint.addManifestsBuilder().setPartition(partition).addSegments(createSegment(partition));
         }
-        return checkpoint.build();
-    }
+        DamagedSegment lost = new DamagedSegment(2, createSegment(2), SegmentDamage.getDefaultInstance());
 
-    /** Of the checkpoint's collections, only {@code tickets} is live. */
-    private static DamageHold createHold(Collection.Builder collection, List<Long> detectedDamageCounts) {
-        int partition = collection.getFirstPartition();
-        DamagedSegment segment = new DamagedSegment(
-                partition,
-                createSegment(partition),
-                SegmentDamage.newBuilder().setDetectedTs(DETECTED_TS).build());
-        return new DamageHold(
-                Map.of(segment, List.of(collection.build())),
-                List.of(),
-                Set.of(2L, collection.getId()),
-                detectedDamageCounts);
+        DamageHold hold = new DamageHold(Map.of(lost, Set.of(3L)), Set.of(2L, 3L));
+
+        assertThat(hold.selectSegmentKeys(checkpoint.build())).containsExactly("a1-p0-0.rows");
     }
 
     private static Collection.Builder createCollection(int partition, String name) {

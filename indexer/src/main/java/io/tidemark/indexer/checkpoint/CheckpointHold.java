@@ -108,10 +108,14 @@ final class CheckpointHold {
         }
     }
 
-    /** Returns the object keys of the held segments. */
-    List<String> listSegmentKeys(ClusterView view) throws IOException {
-        List<String> keys = Checkpoints.listKeys(store);
+    /**
+     * Returns the object keys of the held segments.
+     *
+     * @param publicationKeys those of {@code keys} that {@link PublicationHold} selects
+     */
+    List<String> listSegmentKeys(List<String> keys, Set<String> publicationKeys, ClusterView view) throws IOException {
         Set<String> copyKeys = selectCheckpointKeys(keys, view.getLatestCut().getTs(), RunningTime.fromView(view));
+        copyKeys.addAll(publicationKeys);
         Set<String> heldKeys = selectHeldKeys(keys, view);
         DamageHold damageHold = DamageHold.fromView(view);
         Set<HeldCheckpoint> heldCheckpoints = Sets.union(copyKeys, heldKeys).stream()

@@ -12,6 +12,7 @@ import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -45,6 +46,7 @@ public final class CheckpointWriter {
 
     private volatile @Nullable Checkpoint written;
     private long writtenTs;
+    private boolean isStoreLow;
 
     public CheckpointWriter(ClusterView view, ObjectStore store, Path scratchDirectory, Duration storeCopyHold) {
         this.view = view;
@@ -63,7 +65,8 @@ public final class CheckpointWriter {
         // In this order, a checkpoint that is uploaded and superseded meanwhile is not missed.
         Set<String> neededKeys = new HashSet<>(Checkpoints.listSegmentKeys(getCapturedView()));
         Checkpoint newest = readNewestCheckpoint();
-        neededKeys.addAll(hold.listSegmentKeys(view));
+        List<String> keys = Checkpoints.listKeys(store);
+        neededKeys.addAll(hold.listSegmentKeys(keys, selectPublicationKeys(newest, keys), view));
         if (newest != null) {
             neededKeys.addAll(Checkpoints.listSegmentKeys(newest));
         }
@@ -126,12 +129,25 @@ public final class CheckpointWriter {
     }
 
     /** Returns those of {@code keys} that {@link #updateCheckpoint} has superseded, and that are not held. */
-    public List<String> selectExpiredCheckpoints(List<String> keys) {
+    public List<String> selectExpiredCheckpoints(List<String> keys) throws IOException {
         String oldestRetainedKey = Checkpoints.formatKey(Math.max(0, expiredBeforeTs));
         Set<String> heldKeys = hold.selectHeldKeys(keys, view);
-        return keys.stream()
+        List<String> expiredKeys = new ArrayList<>(keys.stream()
                 .filter(key -> key.compareTo(oldestRetainedKey) < 0 && !heldKeys.contains(key))
-                .toList();
+                .toList());
+        if (!expiredKeys.isEmpty()) {
+            expiredKeys.removeAll(selectPublicationKeys(readNewestCheckpoint(), keys));
+        }
+        return expiredKeys;
+    }
+
+    /** On a low disk, the flushes that would end the hold may be waiting for its space. */
+    public void setStoreLow(boolean isStoreLow) {
+        this.isStoreLow = isStoreLow;
+    }
+
+    private Set<String> selectPublicationKeys(@Nullable Checkpoint newest, List<String> keys) throws IOException {
+        return newest == null || isStoreLow ? Set.of() : PublicationHold.selectHeldKeys(store, newest, keys);
     }
 
     private @Nullable Checkpoint readNewestCheckpoint() throws IOException {

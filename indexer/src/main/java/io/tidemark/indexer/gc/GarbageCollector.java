@@ -21,6 +21,7 @@ import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.indexer.checkpoint.DamageHold;
 import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.indexer.task.StepLoop;
+import io.tidemark.indexer.task.TaskDiskBudget;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.DeletionFence;
@@ -65,6 +66,7 @@ public final class GarbageCollector {
     private final VerifiedStore verifiedStore;
     private final CheckpointWriter checkpointWriter;
     private final StoreInventory inventory;
+    private final TaskDiskBudget diskBudget;
     private final StepLoop loop;
     /** Separate from the deletions and scans, which can hang while flushes continue. */
     private final StepLoop checkpointLoop;
@@ -113,6 +115,7 @@ public final class GarbageCollector {
                     config.settings().computeRequiredCopyHold().toSeconds());
         }
         this.inventory = inventory;
+        this.diskBudget = new TaskDiskBudget(config.dataDirectory().resolve("indexer"), config.objectStore());
         Duration interval = Comparators.min(config.settings().flushInterval(), MAX_INTERVAL);
         this.loop = new StepLoop("indexer-gc", interval, this::collectGarbage);
         this.checkpointLoop = new StepLoop("indexer-checkpoint", interval, this::updateCheckpoint);
@@ -156,6 +159,7 @@ public final class GarbageCollector {
 
     /** Runs one pass. After {@link #start}, only the collector's own thread may call it. */
     public void collectGarbage() {
+        checkpointWriter.setStoreLow(diskBudget.isStoreLowAfter(0));
         boolean isResponsible = hasFirstPartition() || hasTakenOver;
         if (isResponsible && detectEndedLoad()) {
             nextOrphanScanNanos = System.nanoTime();

@@ -14,7 +14,6 @@ import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.node.Settings;
-import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.FakeController;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -144,22 +143,39 @@ class CheckpointWriterTest {
     }
 
     /** Partition 1 has a backlog, so no later checkpoint has the published collection's writes. */
-    @Test
-    @ExpectedFailure(bug = "recover_refuses_collection_published_during_pause", message = "the remaining checkpoints")
-    void keepsACheckpointFromBeforeAPublicationThatIsNotFlushed() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"1, false", "3, false", "1, true"})
+    void keepsACheckpointFromBeforeAPublicationThatIsNotFlushed(int publicationCount, boolean endsWithLowDisk)
+            throws IOException {
         List<String> earlierKeys = Checkpoints.listKeys(cluster.store);
-        var _ = cluster.controller.createCollection("source", 2);
-        var _ = cluster.controller.publishCollection("source", "tickets");
-        for (int minute = 0; minute < 30; minute++) {
-            cluster.controller.commitCut(TimeUnit.MINUTES.toMicros(1), true);
-            flushPartition(0, "segment" + minute);
-            writer.updateCheckpoint();
-            cluster.store.deleteObjects(writer.selectExpiredCheckpoints(Checkpoints.listKeys(cluster.store)));
+        for (int publication = 0; publication < publicationCount; publication++) {
+            var _ = cluster.controller.createCollection("source", 2);
+            var _ = cluster.controller.publishCollection("source", "tickets");
+            for (int minute = 0; minute < 30; minute++) {
+                cluster.controller.commitCut(TimeUnit.MINUTES.toMicros(1), true);
+                String replacedName =
+                        cluster.controller.getManifest(0).getSegments(0).getName();
+                replaceSegments(0, List.of(replacedName), "segment" + publication + "-" + minute);
+                writer.updateCheckpoint();
+                cluster.store.deleteObjects(writer.selectExpiredCheckpoints(Checkpoints.listKeys(cluster.store)));
+            }
         }
 
         assertThat(Checkpoints.listKeys(cluster.store))
                 .as("the remaining checkpoints")
                 .containsAll(earlierKeys);
+        assertThat(writer.selectDeletableKeys(List.of("first.rows"))).isEmpty();
+
+        if (endsWithLowDisk) {
+            writer.setStoreLow(true);
+        } else {
+            flushPartition(0);
+            flushPartition(1);
+            writer.updateCheckpoint();
+        }
+        assertThat(writer.selectExpiredCheckpoints(Checkpoints.listKeys(cluster.store)))
+                .containsAll(earlierKeys);
+        assertThat(writer.selectDeletableKeys(List.of("first.rows"))).isNotEmpty();
     }
 
     /** A copy begins at each step, and ends after {@code log_retention} less two minutes. */

@@ -154,7 +154,7 @@ public final class BackupCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         BackupCopier.Options options = new BackupCopier.Options(verification, concurrency, scratchDirectory);
         BackupCopier.Result result = new BackupCopier(source, target, options, this::printMessage)
-                .copyBackup(new CheckpointWaiter(client, source, timeout, this::printMessage));
+                .copyBackup(new CheckpointWaiter(client, source, timeout, this::printMessage), retention);
         long snapshotTs = result.checkpoint().content().getSnapshotTs();
         spec.commandLine()
                 .getOut()

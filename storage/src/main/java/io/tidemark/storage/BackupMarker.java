@@ -27,9 +27,13 @@ public final class BackupMarker {
     }
 
     public static void writeMarker(ObjectStore store, ClusterId clusterId, Path temporaryDirectory) throws IOException {
+        writeEmptyObject(store, PREFIX + clusterId, temporaryDirectory);
+    }
+
+    public static void writeEmptyObject(ObjectStore store, String key, Path temporaryDirectory) throws IOException {
         Path emptyFile = Files.createTempFile(temporaryDirectory, "marker", null);
         try {
-            store.putObjects(Map.of(PREFIX + clusterId, emptyFile));
+            store.putObjects(Map.of(key, emptyFile));
         } finally {
             Files.delete(emptyFile);
         }

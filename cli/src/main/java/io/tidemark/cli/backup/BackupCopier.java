@@ -7,6 +7,7 @@ import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one backup. The cluster may delete objects of the chosen checkpoint during the copy. The copy then goes on with
@@ -72,29 +74,66 @@ public final class BackupCopier {
         this.messages = messages;
     }
 
-    public Result copyBackup(CheckpointSource checkpoints) throws IOException, InterruptedException {
+    /** @param retention that of {@code --keep}, which is carried out before the commit if the location accepts no more */
+    public Result copyBackup(CheckpointSource checkpoints, @Nullable Duration retention)
+            throws IOException, InterruptedException {
+        boolean hasFreedSpace = false;
         while (true) {
             StoredCheckpoint checkpoint = checkpoints.awaitCheckpoint();
             target.beginCheckpoint(checkpoint);
-            // Garbage collection deletes no object of the newest checkpoint, so one that fails again is damaged.
-            Set<String> failedKeys = Set.copyOf(sourceDefects.keySet());
-            List<String> omittedKeys = transferObjects(checkpoint.listObjects());
-            if (!failedKeys.containsAll(omittedKeys)) {
-                messages.accept("The store no longer has all objects of " + checkpoint.key()
-                        + "; continuing with its newest checkpoint");
-                continue;
-            }
-            StoredCheckpoint committed = target.commitCheckpoint(new StoredCheckpoint(
-                    checkpoint.key(),
-                    checkpoint.content().toBuilder()
-                            .addAllOmittedKeys(omittedKeys)
-                            .build()));
-            // The checkpoint of a run that began earlier can have an older snapshot.
-            if (committed.content().getSnapshotTs() >= checkpoint.content().getSnapshotTs()) {
-                var _ = transferObjects(target.listEarlierObjects());
-                return new Result(committed, copiedObjectCount.sum(), copiedBytes.sum(), Map.copyOf(sourceDefects));
+            try {
+                Optional<Result> result = tryCopyCheckpoint(checkpoint);
+                if (result.isPresent()) {
+                    return result.get();
+                }
+            } catch (TargetWriteException failure) {
+                if (retention == null || hasFreedSpace) {
+                    throw failure;
+                }
+                messages.accept("warning: cannot write to --to, which may be full: " + failure.getMessage());
+                freeSpace(checkpoint, retention);
+                hasFreedSpace = true;
             }
         }
+    }
+
+    /** Returns empty if the run needs a newer checkpoint. */
+    private Optional<Result> tryCopyCheckpoint(StoredCheckpoint checkpoint) throws IOException, InterruptedException {
+        // Garbage collection deletes no object of the newest checkpoint, so one that fails again is damaged.
+        Set<String> failedKeys = Set.copyOf(sourceDefects.keySet());
+        List<String> omittedKeys = transferObjects(checkpoint.listObjects());
+        if (!failedKeys.containsAll(omittedKeys)) {
+            messages.accept("The store no longer has all objects of " + checkpoint.key()
+                    + "; continuing with its newest checkpoint");
+            return Optional.empty();
+        }
+        Optional<StoredCheckpoint> committed = target.commitCheckpoint(new StoredCheckpoint(
+                        checkpoint.key(),
+                        checkpoint.content().toBuilder()
+                                .addAllOmittedKeys(omittedKeys)
+                                .build()))
+                // The checkpoint of a run that began earlier can have an older snapshot.
+                .filter(stored ->
+                        stored.content().getSnapshotTs() >= checkpoint.content().getSnapshotTs());
+        if (committed.isEmpty()) {
+            return Optional.empty();
+        }
+        var _ = transferObjects(target.listEarlierObjects());
+        return Optional.of(
+                new Result(committed.get(), copiedObjectCount.sum(), copiedBytes.sum(), Map.copyOf(sourceDefects)));
+    }
+
+    /** Reads all earlier backups, whatever {@code --verify} says, because the newest intact one must stay. */
+    private void freeSpace(StoredCheckpoint pending, Duration retention) throws IOException, InterruptedException {
+        Map<String, String> defectsByKey = new ConcurrentHashMap<>();
+        ParallelTasks.runForEach(
+                target.listEarlierObjects(),
+                options.concurrency(),
+                object -> findDefect(target.getStore(), object)
+                        .ifPresent(defect -> defectsByKey.put(object.getKey(), defect)));
+        int deletedCount = new BackupExpiry(target, new Result(pending, 0, 0, defectsByKey))
+                .deleteBeforeCommit(retention, Set.copyOf(source.listKeys("")));
+        messages.accept("Deleted " + deletedCount + " expired backups; repeating the copy");
     }
 
     /** Returns the keys of the objects that still have no intact copy. */
@@ -139,7 +178,7 @@ public final class BackupCopier {
             // The listing throws during an outage of the store, which is no defect of the object.
             return Optional.of(
                     source.listKeys(object.getKey()).contains(object.getKey())
-                            ? findDefect(source, object).orElseThrow(() -> failure)
+                            ? findDefect(source, object).orElseThrow(() -> new TargetWriteException(failure))
                             : MISSING_REASON);
         }
         Optional<String> copyDefect = findDefect(target.getStore(), object);

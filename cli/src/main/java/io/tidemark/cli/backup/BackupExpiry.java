@@ -3,6 +3,7 @@ package io.tidemark.cli.backup;
 import com.google.common.collect.Maps;
 import io.tidemark.api.CollectionNames;
 import io.tidemark.api.cluster.RunningTime;
+import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.indexer.checkpoint.Checkpoints;
@@ -19,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Carries out {@code --keep} after a run has committed its backup. */
+/** Carries out {@code --keep} after a run has committed its backup, or before that if the location is full. */
 public final class BackupExpiry {
     private final BackupLocation location;
     private final ObjectStore store;
@@ -40,24 +41,59 @@ public final class BackupExpiry {
      * @param sourceKeys the objects of the cluster's store, which a concurrent run may be uploading
      */
     public int deleteExpiredBackups(Duration retention, Set<String> sourceKeys) throws IOException {
+        List<String> keys = Checkpoints.listKeys(store);
+        int deletedCount = deleteCheckpoints(
+                keys,
+                retention,
+                findLastCompleteBackups(
+                        keys, new IncompleteCollections(committed.content(), damagedKeys).listCollections()));
+        deleteUnnamedObjects(location.getDeletionCandidates());
+        abortUploads(sourceKeys);
+        location.deleteAnnouncements(committed);
+        return deletedCount;
+    }
+
+    /** As {@link #deleteExpiredBackups}, for a checkpoint that may never be committed. Each collection keeps its last intact backup. */
+    int deleteBeforeCommit(Duration retention, Set<String> sourceKeys) throws IOException {
+        List<String> keys = Checkpoints.listKeys(store);
+        Set<String> neededKeys = new HashSet<>();
+        List<Collection> collections = new ArrayList<>(committed.content().getCollectionsList());
+        for (String key : keys.reversed()) {
+            neededKeys.add(key);
+            Optional<StoredCheckpoint> newest = StoredCheckpoint.readCheckpoint(store, key);
+            if (newest.isPresent()) {
+                collections.addAll(newest.get().content().getCollectionsList());
+                break;
+            }
+        }
+        collections.removeIf(collection -> CollectionNames.isHidden(collection.getName()));
+        neededKeys.addAll(findLastCompleteBackups(keys, collections));
+        int deletedCount = deleteCheckpoints(keys, retention, neededKeys);
+        // These were replaced before the newest backup, so no concurrent run can name them. The announcement may need
+        // their space.
+        deleteUnnamedObjects(location.listEarlierObjects().stream()
+                .map(SegmentObject::getKey)
+                .collect(Collectors.toSet()));
+        location.announceCheckpoint(committed);
+        deleteUnnamedObjects(location.getDeletionCandidates());
+        abortUploads(sourceKeys);
+        return deletedCount;
+    }
+
+    private int deleteCheckpoints(List<String> keys, Duration retention, Set<String> neededKeys) throws IOException {
         long oldestRetainedTs = new RunningTime(
                         committed.content().getEpochHistory().getSkipsList())
                 .subtractAge(StoredCheckpoint.parseTs(committed.key()), TimeUnit.MICROSECONDS.convert(retention));
-        List<String> keys = Checkpoints.listKeys(store);
-        Set<String> lastCompleteKeys = findLastCompleteBackups(keys);
         List<String> expiredKeys = keys.stream()
-                .filter(key -> StoredCheckpoint.parseTs(key) < oldestRetainedTs && !lastCompleteKeys.contains(key))
+                .filter(key -> StoredCheckpoint.parseTs(key) < oldestRetainedTs && !neededKeys.contains(key))
                 .toList();
         store.deleteObjects(expiredKeys);
-        deleteUnnamedObjects();
-        abortUploads(sourceKeys);
         return expiredKeys.size();
     }
 
-    /** For each collection that the committed backup lacks, returns the backups that had it, back to an intact one. */
-    private Set<String> findLastCompleteBackups(List<String> keys) {
-        List<Collection> lacking =
-                new ArrayList<>(new IncompleteCollections(committed.content(), damagedKeys).listCollections());
+    /** For each of {@code collections}, returns the earlier backups that had it, back to an intact one. */
+    private Set<String> findLastCompleteBackups(List<String> keys, List<Collection> collections) {
+        List<Collection> lacking = new ArrayList<>(collections);
         Set<String> neededKeys = new HashSet<>();
         for (String key : keys.reversed()) {
             if (lacking.isEmpty() || key.compareTo(committed.key()) >= 0) {
@@ -111,8 +147,8 @@ public final class BackupExpiry {
         return isNeeded;
     }
 
-    private void deleteUnnamedObjects() throws IOException {
-        Set<String> keys = new HashSet<>(location.getDeletionCandidates());
+    private void deleteUnnamedObjects(Set<String> candidateKeys) throws IOException {
+        Set<String> keys = new HashSet<>(candidateKeys);
         // A concurrent run may have replaced this checkpoint since the listing.
         committed.listObjects().forEach(object -> keys.remove(object.getKey()));
         for (String key : Checkpoints.listKeys(store)) {
@@ -125,6 +161,7 @@ public final class BackupExpiry {
             }
         }
         store.deleteObjects(List.copyOf(keys));
+        location.forgetObjects(keys);
     }
 
     /** A concurrent run whose upload fails uses the complete object, or a checkpoint that is at least as new. */

@@ -24,10 +24,13 @@ import java.util.Set;
  *
  * <p>Concurrent runs need no lock. A run deletes only objects that existed before its checkpoint and are not in it,
  * which no newer checkpoint can name. A run with an older checkpoint reports the newer one if it finds it; otherwise
- * the newer run finds the older one.
+ * the newer run finds the older one. A run that deletes before its commit first writes an empty object
+ * {@code pending-<checkpoint key>} instead, and a run with an older checkpoint that finds it chooses a newer one.
  */
 public final class BackupLocation {
     private static final String STORE_MARKER_PREFIX = "cluster-v1-";
+
+    private static final String PENDING_PREFIX = "pending-";
 
     private final ObjectStore store;
     private final ClusterId clusterId;
@@ -119,6 +122,11 @@ public final class BackupLocation {
      */
     void beginCheckpoint(StoredCheckpoint checkpoint) throws IOException {
         String newestKey = Iterables.getLast(initialCheckpointKeys, "");
+        for (String key : initialSizesByKey.keySet()) {
+            if (key.startsWith(PENDING_PREFIX) && key.compareTo(PENDING_PREFIX + checkpoint.key()) > 0) {
+                throw createOtherHistoryFailure(key + " is newer than the cluster's " + checkpoint.key());
+            }
+        }
         if (newestKey.compareTo(checkpoint.key()) > 0) {
             throw createOtherHistoryFailure(newestKey + " is newer than the cluster's " + checkpoint.key());
         }
@@ -160,18 +168,52 @@ public final class BackupLocation {
         return deletionCandidates;
     }
 
-    /** Makes the backup visible. Returns it, or the checkpoint of a concurrent run that has the same key or a newer one. */
-    StoredCheckpoint commitCheckpoint(StoredCheckpoint checkpoint) throws IOException {
+    /** Permits the deletion of objects that {@code checkpoint} does not name, although it is not committed. */
+    void announceCheckpoint(StoredCheckpoint checkpoint) throws IOException {
+        checkSameLocation();
+        BackupMarker.writeEmptyObject(store, PENDING_PREFIX + checkpoint.key(), temporaryDirectory);
+    }
+
+    /** The committed checkpoint takes their place. */
+    void deleteAnnouncements(StoredCheckpoint committed) throws IOException {
+        store.deleteObjects(store.listKeys(PENDING_PREFIX).stream()
+                .filter(key -> key.compareTo(PENDING_PREFIX + committed.key()) <= 0)
+                .toList());
+    }
+
+    private boolean hasNewerAnnouncement(StoredCheckpoint checkpoint) throws IOException {
+        return store.listKeys(PENDING_PREFIX).stream()
+                .anyMatch(key -> key.compareTo(PENDING_PREFIX + checkpoint.key()) > 0);
+    }
+
+    void forgetObjects(Set<String> deletedKeys) {
+        verifiedObjectsByKey.keySet().removeAll(deletedKeys);
+    }
+
+    /**
+     * Makes the backup visible. Returns it, or the checkpoint of a concurrent run that has the same key or a newer one. Returns
+     * empty if a run with a newer checkpoint may be deleting its objects.
+     */
+    Optional<StoredCheckpoint> commitCheckpoint(StoredCheckpoint checkpoint) throws IOException {
         checkSameLocation();
         // In this order, because a newer run deletes objects only after its commit.
         boolean hasObjects = hasAllObjects(checkpoint);
+        if (hasNewerAnnouncement(checkpoint)) {
+            return Optional.empty();
+        }
         Optional<StoredCheckpoint> committed = findCommitted(checkpoint);
         if (committed.isEmpty() && !hasObjects) {
             throw createUnmountedFailure();
         }
         StoredCheckpoint result = committed.isPresent() ? committed.get() : writeCheckpoint(checkpoint);
+        // In this order, because an announcement is deleted only after the commit of its checkpoint or a newer one.
+        boolean isOvertaken =
+                hasNewerAnnouncement(result) || !findCommitted(result).equals(Optional.of(result));
         checkSameLocation();
-        return result;
+        if (isOvertaken && result.equals(checkpoint) && !hasAllObjects(checkpoint)) {
+            store.deleteObjects(List.of(checkpoint.key()));
+        }
+        return isOvertaken ? Optional.empty() : Optional.of(result);
     }
 
     private StoredCheckpoint writeCheckpoint(StoredCheckpoint checkpoint) throws IOException {
@@ -180,7 +222,7 @@ public final class BackupLocation {
                     store, StoredCheckpoint.parseTs(checkpoint.key()), checkpoint.content(), temporaryDirectory);
         } catch (IOException failure) {
             // A run that has committed aborts this upload.
-            return findCommitted(checkpoint).orElseThrow(() -> failure);
+            return findCommitted(checkpoint).orElseThrow(() -> new TargetWriteException(failure));
         }
         StoredCheckpoint committed = findCommitted(checkpoint)
                 .orElseThrow(() ->

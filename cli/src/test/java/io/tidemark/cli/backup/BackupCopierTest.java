@@ -89,6 +89,82 @@ class BackupCopierTest {
     }
 
     @Test
+    void aFullLocationLosesItsExpiredBackupsAndTakesTheNewOne() throws Exception {
+        for (int sequence = 2; sequence <= 6; sequence += 2) {
+            replaceSegments(1, sequence);
+            runBackup(target, UNLIMITED);
+        }
+        replaceSegments(1, 8);
+
+        runBackup(limitObjectCount(4), Duration.ofSeconds(1));
+
+        assertThat(verifyBackups()).isEqualTo(2);
+        assertThat(target.listKeys("a")).containsExactly(formatKey(1), formatKey(6), formatKey(8));
+        assertThat(target.listKeys("pending-")).isEmpty();
+        assertThat(problems).isEmpty();
+    }
+
+    @Test
+    void aFullLocationLosesTheObjectsOfFailedRuns() throws Exception {
+        replaceSegments(1, 2);
+        runBackup(target, Duration.ZERO);
+        replaceSegments(1, 4, 6, 8);
+        assertThatThrownBy(() -> runBackup(limitObjectCount(4), Duration.ZERO)).hasMessageContaining("No space left");
+        assertThat(verifyBackups()).isOne();
+        replaceSegments(1, 10);
+
+        runBackup(limitObjectCount(4), Duration.ZERO);
+
+        assertThat(verifyBackups()).isOne();
+        assertThat(target.listKeys("a")).containsExactlyInAnyOrder(formatKey(1), formatKey(10));
+    }
+
+    @Test
+    void aLocationThatStaysFullKeepsTheLastIntactBackup() throws Exception {
+        for (int sequence = 2; sequence <= 6; sequence += 2) {
+            replaceSegments(1, sequence);
+            runBackup(target, UNLIMITED);
+        }
+        List<String> keys = Checkpoints.listKeys(target);
+        damageObject(targetDirectory.resolve(formatKey(6)), "corrupt");
+        replaceSegments(1, 8);
+        verification = Verification.NEW;
+
+        assertThatThrownBy(() -> runBackup(limitObjectCount(0), Duration.ZERO)).hasMessageContaining("No space left");
+
+        assertThat(Checkpoints.listKeys(target)).isEqualTo(keys.subList(1, 3));
+        assertThat(target.listKeys("a")).containsExactly(formatKey(1), formatKey(4), formatKey(6));
+    }
+
+    /** The newer run deletes the older one's object just before that one's commit, and then fails. */
+    @Test
+    void aRunConfirmsNoBackupWhoseObjectsANewerRunHasDeletedForSpace() throws Exception {
+        replaceSegments(1, 2);
+        runBackup(target, UNLIMITED);
+        replaceSegments(1, 4);
+
+        BackupCopier.Result result = runBackup(
+                interceptFirstCall("putObjects", () -> {
+                    replaceSegments(1, 6);
+                    assertThatThrownBy(() -> runBackup(limitObjectCount(0), UNLIMITED))
+                            .hasMessageContaining("No space left");
+                    assertThat(target.listKeys("a")).doesNotContain(formatKey(4));
+                }),
+                UNLIMITED);
+
+        assertThat(result.checkpoint().content().getSnapshotTs()).isEqualTo(latestTs);
+        assertThat(verifyBackups()).isEqualTo(2);
+    }
+
+    private ObjectStore limitObjectCount(int maxObjectCount) {
+        return interceptCalls(target, name -> {
+            if (name.equals("copyObject") && target.listKeys("a").size() >= maxObjectCount) {
+                throw new IOException("No space left on device");
+            }
+        });
+    }
+
+    @Test
     void continuesWithANewerCheckpointIfAnErasureDeletesListedObjects() throws Exception {
         replaceSegments(1, 2, 3);
         AtomicInteger copyCount = new AtomicInteger();
@@ -565,8 +641,10 @@ class BackupCopierTest {
         BackupLocation location = new BackupLocation(store, CLUSTER_ID, Files.createTempDirectory(directory, "run"));
         BackupCopier.Result result = new BackupCopier(
                         source, location, new BackupCopier.Options(verification, 1, directory), _ -> {})
-                .copyBackup(() -> CheckpointWaiter.selectSnapshot(
-                        StoredCheckpoint.findNewest(source, _ -> true).orElseThrow()));
+                .copyBackup(
+                        () -> CheckpointWaiter.selectSnapshot(
+                                StoredCheckpoint.findNewest(source, _ -> true).orElseThrow()),
+                        retention);
         var _ = new BackupExpiry(location, result).deleteExpiredBackups(retention, Set.copyOf(source.listKeys("")));
         problems = BackupProblems.listProblems(location, result);
         return result;

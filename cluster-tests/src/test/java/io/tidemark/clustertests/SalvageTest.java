@@ -11,6 +11,7 @@ import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.cli.backup.StoredCheckpoint;
+import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Document;
 import io.tidemark.client.Json;
 import io.tidemark.client.Patch;
@@ -107,13 +108,19 @@ class SalvageTest {
 
         assertThat(runCommand("recover", "--object-store=" + store, "--replace").errors())
                 .contains("'rows' was not recovered", "'text' was not recovered");
-        String output = runCommand(
-                        "recover",
-                        "--object-store=" + store,
-                        "--replace",
-                        "--salvage",
-                        "--report-directory=" + directory)
-                .requirePartialRecovery();
+        assertThat(runCommand("recover", "--object-store=" + store, "--collection=rows", "--replace", "--salvage")
+                        .errors())
+                .contains("'rows' was not recovered", "may have had versions", "--as NEW");
+        String output = salvageCollection("--collection=text", "--replace")
+                + salvageCollection("--collection=rows", "--as=salvaged");
+        try (TidemarkClient singleAttemptClient =
+                new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT.withMaxAttemptCount(1))) {
+            assertThatThrownBy(() -> singleAttemptClient.write(
+                            "rows",
+                            WriteRequest.ofUpserts(List.of(new Document("deletedInLoss", "stale").withVersion(6L)))))
+                    .hasMessageContaining("accepts no writes");
+        }
+        var _ = client.replaceCollection("rows", "salvaged");
 
         assertThat(runCommand("recover", "--object-store=" + staleCopy, "--replace", "--salvage")
                         .errors())
@@ -126,6 +133,17 @@ class SalvageTest {
         client.setIndexingPaused(false);
         await().atMost(TIMEOUT)
                 .until(() -> client.getStatusJson().get("damaged_objects").isEmpty());
+    }
+
+    private String salvageCollection(String collectionOption, String targetOption) {
+        return runCommand(
+                        "recover",
+                        "--object-store=" + store,
+                        collectionOption,
+                        targetOption,
+                        "--salvage",
+                        "--report-directory=" + directory)
+                .requirePartialRecovery();
     }
 
     private void verifyLostText(Map<String, Entry> expected, String output) throws IOException {

@@ -3,6 +3,7 @@ package io.tidemark.cli.recovery;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.client.ChangesResponse;
 import io.tidemark.client.Document;
 import io.tidemark.client.ReplaceCondition;
@@ -132,9 +133,10 @@ final class CollectionRecovery implements Closeable {
                 throw new UnrecoverableCollectionException(damage + ". --salvage restores what remains");
             });
         }
+        PartitionRows rows = stored.getRows(collection, snapshotTs);
+        checkVersionsKnown(rows);
         CollectionBuilder target = Objects.requireNonNullElseGet(builder, builderFactory);
         builder = target;
-        PartitionRows rows = stored.getRows(collection, snapshotTs);
         rows.getSegmentsWithoutRows()
                 .forEach(segment -> report.addLostRange(stored.getPartition(), segment, collection));
         if (unflushedChanges == null) {
@@ -144,6 +146,20 @@ final class CollectionRecovery implements Closeable {
         }
         target.flushRows();
         return ++copiedPartitionCount == point.tsByPartition().size();
+    }
+
+    /** The cluster could not tell a stale write from the repetition of a lost one, so the writers must not reach such a copy. */
+    private void checkVersionsKnown(PartitionRows rows) {
+        String name = collection.getName();
+        for (SegmentInfo segment : rows.getSegmentsWithoutRows()) {
+            if (!segment.getIsUnversioned() && options.getTargetName(collection).equals(name)) {
+                throw new UnrecoverableCollectionException("the lost rows file of segment " + segment.getName()
+                        + " may have had versions, without which an older write would apply. Salvage it with --collection "
+                        + name
+                        + " --as NEW, send the reported writes to NEW, and then POST {\"source\": \"NEW\"} to /v1/collections/"
+                        + name + "/replace");
+            }
+        }
     }
 
     private long selectSnapshotTs(StoredPartition stored) {

@@ -102,6 +102,10 @@ final class RowsFileWriter {
         versions.add(version);
     }
 
+    boolean hasClientVersions() {
+        return versions.size() > 0;
+    }
+
     /** Assigns everything appended since the previous call to {@code key}. A key without anything is left out. */
     void finishKey(DocumentKey key) throws IOException {
         int index = getKeyCount();

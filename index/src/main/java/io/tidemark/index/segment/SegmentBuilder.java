@@ -69,6 +69,7 @@ final class SegmentBuilder implements AutoCloseable {
                 .setGcHorizonTs(gcHorizonTs)
                 .setRowCount(rowsWriter.getRowCount())
                 .setKeyCount(rowsWriter.getKeyCount())
+                .setIsUnversioned(!rowsWriter.hasClientVersions())
                 .addFiles(SegmentFiles.finishFile(rowsOutput, SegmentFiles.ROWS_EXTENSION, RowsSection.FORMAT_VERSION));
         rowsOutput.close();
         NativeLongList collectionIds = rowsWriter.getCollectionIds();

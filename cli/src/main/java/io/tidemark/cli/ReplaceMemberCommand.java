@@ -76,7 +76,8 @@ public final class ReplaceMemberCommand implements Callable<Integer> {
                 progress = newAddress + " is joining " + String.join(", ", pendingGroups);
             } catch (TidemarkClientException failure) {
                 boolean isAccepted = !printedProgress.isEmpty();
-                if (!failure.getError().retryable()
+                // The controller accepts a replacement once, however often it is sent.
+                if (!(failure.getError().retryable() || failure.isOutcomeUnknown())
                         || (!isAccepted && stopwatch.elapsed().compareTo(ACCEPTANCE_TIMEOUT) >= 0)) {
                     throw failure;
                 }

@@ -201,6 +201,24 @@ class TransportTest(unittest.TestCase):
         self.client.search("c", "q")
         self.assertNotIn("min_ts", self.server.requests[-1])
 
+    def test_forgets_commit_that_the_cluster_has_not_issued(self):
+        for message, is_forgotten in [("min_ts 7 is above", False), ("min_ts 7: the cluster has not issued it", True)]:
+            with self.subTest(message=message):
+                error = {"code": "min_ts_not_reached", "message": message, "retryable": False}
+                self.server.replies += [COMMITTED, (503, json.dumps({"error": error})), (200, '{"snapshot_ts": 1}')]
+                self.client.write("c")
+                with self.assertRaisesRegex(TidemarkError, "min_ts 7"):
+                    self.client.search("c", "q")
+                self.client.search("c", "q")
+                self.assertEqual("min_ts" not in self.server.requests[-1], is_forgotten)
+
+    def test_later_write_with_lower_timestamp_replaces_undone_write(self):
+        self.server.replies += [COMMITTED, (200, '{"commit_ts": 5}'), (200, '{"snapshot_ts": 5}')]
+        self.client.write("c")
+        self.client.write("c")
+        self.client.search("c", "q")
+        self.assertEqual(self.server.requests[-1]["min_ts"], 5)
+
     def test_retries_refused_write(self):
         self.server.replies += [format_error(429, "overloaded"), format_error(503, "unavailable"), COMMITTED]
         self.assertEqual(self.client.write("c", deletes=["a"]), 7)

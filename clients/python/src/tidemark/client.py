@@ -113,15 +113,18 @@ class Client:
         `timeout_ms` after the attempt, and after an unknown outcome a later write of one of these ids waits for it.
         """
         body = {"upserts": upserts, "deletes": deletes, "patches": patches, "timeout_ms": timeout_ms}
+        earlier_ts = self._commit_timestamps[hash(collection) % _COMMIT_SLOT_COUNT]
         commit_ts = self._writes.commit_write(_format_path(collection), body, commit_deadline_ts)
-        self._record_commit(collection, commit_ts)
+        self._record_commit(collection, commit_ts, earlier_ts)
         return commit_ts
 
-    def _record_commit(self, collection: str, commit_ts: int) -> None:
+    def _record_commit(self, collection: str, commit_ts: int, earlier_ts: int = 0) -> None:
+        """A write commits above `earlier_ts`, which was known before it was sent, unless a restore has undone that."""
         if self._read_your_writes:
             slot = hash(collection) % _COMMIT_SLOT_COUNT
             with self._commit_locks.get_lock():
-                self._commit_timestamps[slot] = max(self._commit_timestamps[slot], commit_ts)
+                known_ts = self._commit_timestamps[slot]
+                self._commit_timestamps[slot] = commit_ts if known_ts == earlier_ts else max(known_ts, commit_ts)
 
     def search(
         self, collection: str, query: str | None = None, **options: Unpack[models.SearchOptions]
@@ -210,7 +213,8 @@ class Client:
             )
         except TidemarkError as error:
             # If a restore has undone the commit, one read reports that, and later ones no longer ask for it.
-            if error.code == "snapshot_expired" and error.message.startswith("min_ts "):
+            is_undone = error.code == "snapshot_expired" or "has not issued it" in error.message
+            if is_undone and error.message.startswith("min_ts "):
                 with self._commit_locks.get_lock():
                     if self._commit_timestamps[slot] == body.get("min_ts"):
                         self._commit_timestamps[slot] = 0

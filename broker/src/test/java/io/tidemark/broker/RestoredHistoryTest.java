@@ -26,6 +26,18 @@ class RestoredHistoryTest extends BrokerFixture {
         sendSearch(Map.of("min_ts", resumedTs)).requireSuccess();
     }
 
+    /** The abandoned history had skipped to a wrong wall clock, so its timestamps lie in the future. */
+    @Test
+    void provesThatAFutureMinTsWasNotIssuedOnlyWithAFreshCut() {
+        Map<String, Object> search = Map.of("min_ts", loadDocuments(3, 1) + 3_600_000_000L, "timeout_ms", 500);
+
+        AWAIT.until(
+                () -> sendSearch(search).requireError(503, "min_ts_not_reached").contains("has not issued it"));
+
+        controller.setReachable(false);
+        assertThat(sendSearch(search).requireError(503, "min_ts_not_reached")).doesNotContain("has not issued it");
+    }
+
     @Test
     void expiresACursorWhoseTimestampAnotherHistoryHasRepeated() {
         addEpoch(Epoch.newBuilder().setId(1));

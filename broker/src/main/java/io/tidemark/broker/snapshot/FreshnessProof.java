@@ -63,6 +63,11 @@ public final class FreshnessProof {
         return freshTs;
     }
 
+    /** Returns true if a cut that was requested after the arrival lies below {@code ts}, so no earlier response had it. */
+    boolean isUnissued(long ts, long arrivalNanos) {
+        return proofs.stream().anyMatch(proof -> proof.requestNanos() - arrivalNanos > 0 && proof.cutTs() < ts);
+    }
+
     /**
      * Returns the cluster's current timestamp, extrapolated with the monotonic clock, so that it advances even while
      * this broker is cut off.

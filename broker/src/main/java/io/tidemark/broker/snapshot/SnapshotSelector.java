@@ -142,11 +142,16 @@ public final class SnapshotSelector {
         while (view.getLatestCut().getTs() < targetTs) {
             long waitNanos = getWaitNanos(deadline);
             if (waitNanos <= 0) {
+                // The clients look for these words, and then forget a commit_ts that a restore has undone.
+                String proof = freshness.isUnissued(targetTs, deadline.arrivalNanos())
+                        ? ", so the cluster has not issued it"
+                        : "";
                 throw new TidemarkException(
                         ErrorCode.MIN_TS_NOT_REACHED,
                         fieldName + " " + targetTs + " is above the latest timestamp "
                                 + view.getLatestCut().getTs() + " after " + deadline.timeoutMs()
-                                + " ms; pass a commit_ts or snapshot_ts from this cluster, or raise timeout_ms");
+                                + " ms" + proof
+                                + "; pass a commit_ts or snapshot_ts from this cluster, or raise timeout_ms");
             }
             cutWaiters.awaitTimestamp(
                     targetTs, waitNanos, () -> view.getLatestCut().getTs() >= targetTs);

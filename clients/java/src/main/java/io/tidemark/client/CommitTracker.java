@@ -15,6 +15,16 @@ final class CommitTracker {
         commitTimestamps.accumulateAndGet(getSlot(collection), commitTs, Math::max);
     }
 
+    /**
+     * A write commits above every earlier response, unless a restore has undone that. The undone timestamp may lie far in the future.
+     *
+     * @param earlierTs the result of {@link #getLastCommitTs} before the write was sent
+     */
+    void recordWrite(String collection, long earlierTs, long commitTs) {
+        commitTimestamps.updateAndGet(
+                getSlot(collection), knownTs -> knownTs == earlierTs ? commitTs : Math.max(knownTs, commitTs));
+    }
+
     /** Does nothing if a later commit has been recorded. */
     void forgetCommit(String collection, long commitTs) {
         commitTimestamps.compareAndSet(getSlot(collection), commitTs, 0);

@@ -196,9 +196,10 @@ public final class TidemarkClient implements AutoCloseable {
     }
 
     private long commitWrite(String collection, WriteRequest request, @Nullable Long ifIdentityTs) {
+        long earlierTs = commits.getLastCommitTs(collection);
         long commitTs = writes.commitWrite(formatPath(collection, ""), request, ifIdentityTs);
         if (readsOwnWrites) {
-            commits.recordCommit(collection, commitTs);
+            commits.recordWrite(collection, earlierTs, commitTs);
         }
         return commitTs;
     }
@@ -307,8 +308,9 @@ public final class TidemarkClient implements AutoCloseable {
         try {
             return transport.executeCall(call, responseType);
         } catch (TidemarkClientException failure) {
-            if (failure.getCode().equals("snapshot_expired")
-                    && failure.getError().message().startsWith("min_ts ")) {
+            String message = failure.getError().message();
+            if (message.startsWith("min_ts ")
+                    && (failure.getCode().equals("snapshot_expired") || message.contains("has not issued it"))) {
                 commits.forgetCommit(collection, addedMinTs);
             }
             throw failure;

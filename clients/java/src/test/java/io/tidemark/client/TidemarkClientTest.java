@@ -27,6 +27,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TidemarkClientTest {
     private static final WriteRequest WRITE =
@@ -261,6 +263,39 @@ class TidemarkClientTest {
         client.getDocuments("c", GetRequest.of(List.of("a")));
 
         assertThat(requestBodies.getLast()).doesNotContain("min_ts");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"min_ts 7 is above, false", "min_ts 7: the cluster has not issued it, true"})
+    void forgetsACommitThatTheClusterHasNotIssued(String message, boolean isForgotten) {
+        replies.addAll(List.of(
+                new Reply(200, "{\"commit_ts\": 7}"),
+                new Reply(
+                        503,
+                        "{\"error\": {\"code\": \"min_ts_not_reached\", \"message\": \"" + message
+                                + "\", \"retryable\": false}}"),
+                new Reply(200, "{\"snapshot_ts\": 9, \"documents\": []}")));
+        client.write("c", WRITE);
+
+        assertThatThrownBy(() -> client.getDocuments("c", GetRequest.of(List.of("a"))))
+                .hasMessageContaining("min_ts 7");
+        client.getDocuments("c", GetRequest.of(List.of("a")));
+
+        assertThat(requestBodies.getLast().contains("min_ts")).isNotEqualTo(isForgotten);
+    }
+
+    @Test
+    void laterWriteWithALowerTimestampReplacesAnUndoneWrite() {
+        replies.addAll(List.of(
+                new Reply(200, "{\"commit_ts\": 7}"),
+                new Reply(200, "{\"commit_ts\": 5}"),
+                new Reply(200, "{\"snapshot_ts\": 5, \"documents\": []}")));
+        client.write("c", WRITE);
+        client.write("c", WRITE);
+
+        client.getDocuments("c", GetRequest.of(List.of("a")));
+
+        assertThat(requestBodies.getLast()).contains("\"min_ts\":5");
     }
 
     @Test

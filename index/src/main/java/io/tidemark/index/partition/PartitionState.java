@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.Operation;
 import io.tidemark.index.segment.DocumentKey;
 import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.ResolvedMutation;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -210,12 +212,27 @@ final class PartitionState {
     }
 
     synchronized void addWorkBytes(List<Mutation> mutations, Map<Long, Long> totals) {
+        // For each patched key, a bound of what the earlier mutations add to its document. The sources lack that.
+        Map<DocumentKey, Long> addedBytes = new HashMap<>();
+        for (Mutation mutation : mutations) {
+            if (mutation.operation().getIsPatch()) {
+                addedBytes.put(ResolvedMutation.createKey(mutation), 0L);
+            }
+        }
         for (int index = 0; index < mutations.size(); index++) {
             Mutation mutation = mutations.get(index);
-            totals.merge(
-                    mutation.collectionId(),
-                    ResolvedMutation.estimateWorkBytes(mutation, index, sources.newestFirst),
-                    Long::sum);
+            Operation operation = mutation.operation();
+            long workBytes = ResolvedMutation.estimateWorkBytes(mutation, index, sources.newestFirst);
+            DocumentKey key = addedBytes.isEmpty() ? null : ResolvedMutation.createKey(mutation);
+            Long earlierBytes = key == null ? null : addedBytes.get(key);
+            if (earlierBytes != null && operation.getIsPatch()) {
+                addedBytes.put(key, earlierBytes + operation.getAttributes().size());
+                workBytes += earlierBytes;
+            } else if (earlierBytes != null) {
+                // A conditional upsert may leave the larger document.
+                addedBytes.put(key, Math.max(earlierBytes, workBytes));
+            }
+            totals.merge(mutation.collectionId(), workBytes, Long::sum);
         }
     }
 

@@ -6,15 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.Attribute;
+import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.FetchRequest;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.api.proto.Value;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -104,6 +110,38 @@ class CollectionBacklogTest {
 
         assertThat(index.getAppliedTs(LARGE)).isEqualTo(1);
         assertThat(index.getAppliedTs(NEIGHBOUR)).isEqualTo(2);
+    }
+
+    static List<Operation.Builder> listGrowingOperations() {
+        ByteString content = ByteString.copyFromUtf8("a".repeat(3_000));
+        Attributes attributes = Attributes.newBuilder()
+                .addEntries(Attribute.newBuilder()
+                        .setName("a")
+                        .setValue(Value.newBuilder().setStringValueBytes(content)))
+                .build();
+        return List.of(
+                Operation.newBuilder().setText(content),
+                Operation.newBuilder().setIsPatch(true).setAttributes(attributes.toByteString()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listGrowingOperations")
+    void patchCountsWhatTheSameBatchAddsToItsDocument(Operation.Builder operation) {
+        ByteString id = ByteString.copyFromUtf8("new");
+        List<Mutation> batch = new ArrayList<>();
+        batch.add(new Mutation(2, NEIGHBOUR, Operation.newBuilder().setId(id).build()));
+        batch.add(new Mutation(3, NEIGHBOUR, operation.setId(id).build()));
+        for (long commitTs = 4; commitTs < 104; commitTs++) {
+            batch.add(new Mutation(
+                    commitTs,
+                    NEIGHBOUR,
+                    Operation.newBuilder().setId(id).setIsPatch(true).build()));
+        }
+        Map<Long, Long> workBytes = new HashMap<>();
+
+        index.addWorkBytes(batch, workBytes);
+
+        assertThat(workBytes.get(NEIGHBOUR)).isBetween(300_000L, 400_000L);
     }
 
     @Test

@@ -73,7 +73,10 @@ public final class HeadBlock extends Block {
     /** By field mask. */
     private final Map<Integer, HeadFieldView> fieldViews = new HashMap<>();
 
-    /** Has the terms that the dictionary had at the last correction. */
+    /** Acquired before the monitor, and never by the thread that appends. */
+    private final Object vocabularyLock = new Object();
+
+    /** Has the terms that the dictionary had at the last correction. Guarded by {@link #vocabularyLock}. */
     private @Nullable Vocabulary vocabulary;
 
     public HeadBlock(Rows rows) {
@@ -342,19 +345,25 @@ public final class HeadBlock extends Block {
         visitor.accept(findSimilarTerms(patterns));
     }
 
-    private synchronized List<ByteString> findSimilarTerms(List<TermPattern> patterns) {
-        if (vocabulary == null) {
-            vocabulary = new Vocabulary(EnumSet.allOf(Vocabulary.TermKind.class));
+    private List<ByteString> findSimilarTerms(List<TermPattern> patterns) {
+        synchronized (vocabularyLock) {
+            if (vocabulary == null) {
+                vocabulary = new Vocabulary(EnumSet.allOf(Vocabulary.TermKind.class));
+            }
+            addNewTerms(vocabulary);
+            return vocabulary.findSimilarTerms(patterns);
         }
+    }
+
+    private synchronized void addNewTerms(Vocabulary target) {
         TermWords term = new TermWords();
-        for (int ordinal = vocabulary.getAddedCount(); ordinal < dictionary.getTermCount(); ordinal++) {
+        for (int ordinal = target.getAddedCount(); ordinal < dictionary.getTermCount(); ordinal++) {
             term.resize(dictionary.getByteCount(ordinal));
             for (int index = 0; index < term.getWordCount(); index++) {
                 term.setWord(index, dictionary.getWord(ordinal, index));
             }
-            vocabulary.addTerm(term);
+            target.addTerm(term);
         }
-        return vocabulary.findSimilarTerms(patterns);
     }
 
     @Override

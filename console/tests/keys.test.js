@@ -127,3 +127,16 @@ test("nothing of a collection remains after its key is replaced, forgotten or re
   }
   assert.deepEqual(remains, []);
 });
+
+test("an unchecked field stays so if the listing fails during a change of the key", async (context) => {
+  await fixture.callApi("PUT", "/v1/collections/notes", { text_fields: { subject: 1, body: 1 } });
+  const page = await fixture.openPage(context);
+  await page.goto(fixture.url);
+  await connectWithKey(page, addKey("first", "notes"));
+  await submitSearch(page, "notes", "plan");
+  await page.getByLabel("body ×1").uncheck();
+  await page.route(/v1\/collections\?/, (route) => route.abort());
+  await connectWithKey(page, addKey("second", "notes"));
+  await submitSearch(page, "notes", "refund");
+  assert.equal(await page.getByLabel("body ×1").isChecked(), false);
+});

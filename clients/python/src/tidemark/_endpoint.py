@@ -68,7 +68,7 @@ class BrokerEndpoint:
             with exchange.send_request(method, path, body, self._headers, expects_continue=is_stopping) as reply:
                 delay = reply.getheader("Retry-After", "")
                 response = Response(reply.status, int(delay) if delay.isdecimal() else 0, reply.read())
-                # The final response would follow an interim one, such as a proxy's 103.
+                # After a 101, the connection has another protocol.
                 is_reusable = reply.status >= 200 and not reply.will_close and not exchange.is_body_withheld
                 if reply.getheader("Tidemark-Stopping") is not None:
                     self._stopping_until = time.monotonic() + _EXCLUSION_SECONDS

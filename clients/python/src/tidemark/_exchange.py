@@ -9,6 +9,16 @@ from typing import Any, cast
 _INTERIM_STATUS_PREFIX = b"HTTP/1.1 1"
 
 
+class _FinalResponse(http.client.HTTPResponse):
+    """Skips every interim response, such as a proxy's 102 or 103. The base class skips only 100."""
+
+    def begin(self) -> None:
+        super().begin()
+        while http.client.PROCESSING <= self.status < http.client.OK:
+            self.headers = cast(http.client.HTTPMessage, None)  # Makes the base class read another head.
+            super().begin()
+
+
 class Exchange(io.RawIOBase):
     """Sends a request and reads its response by one deadline. A socket timeout alone bounds only each system call."""
 
@@ -28,6 +38,7 @@ class Exchange(io.RawIOBase):
         # It formats and parses the messages, and uses this object as its socket.
         protocol = http.client.HTTPConnection(self._connection.host, self._connection.port)
         protocol.default_port = self._connection.default_port
+        protocol.response_class = _FinalResponse
         protocol.sock = cast(socket.socket, self)
         if body:
             headers = {**headers, "Content-Length": str(len(body))}

@@ -83,7 +83,7 @@ class Client:
     def delete_collection(self, collection: str) -> None:
         """Like a write, this is not repeated when its outcome is unknown."""
         path = _format_path(collection)
-        self._writes.commit_collection_change("DELETE", path, None, [path], "dropped_ts")
+        self._writes.commit_collection_change("POST", path + "/drop", None, [path], "dropped_ts")
 
     def replace_collection(self, collection: str, source: str) -> int:
         """Gives `source` the name `collection` at one timestamp, which it returns, and drops the predecessor.

@@ -76,7 +76,7 @@ class DelayedDropTest {
             HttpRequest request = HttpRequest.newBuilder(broker.resolve(exchange.getRequestURI()))
                     .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofString(body))
                     .build();
-            if (request.method().equals("DELETE") || body.contains("\"source\"")) {
+            if (request.uri().getPath().endsWith("/drop") || body.contains("\"source\"")) {
                 delayedRequests.add(request);
                 exchange.sendResponseHeaders(504, -1);
                 return;

@@ -124,6 +124,7 @@ class SecureClusterTest {
             POST   | /v1/collections/acme-eu/write    | root write owner
             PUT    | /v1/collections/acme-new         | root owner
             DELETE | /v1/collections/acme-missing     | root owner
+            POST   | /v1/collections/acme-none/drop   | root owner
             POST   | /v1/collections/acme-eu/replace  | root owner
             POST   | /v1/collections/acme-eu/hidden   | root owner
             POST   | /v1/collections/acme-eu/renew    | root owner

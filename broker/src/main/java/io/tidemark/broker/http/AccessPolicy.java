@@ -33,6 +33,7 @@ record AccessPolicy(Access access, Scope scope) {
             case "write" -> new AccessPolicy(Access.WRITE, Scope.COLLECTION);
             case "create_collection",
                     "drop_collection",
+                    "post_drop",
                     "replace_collection",
                     "create_hidden_collection",
                     "renew_hidden_collection" -> new AccessPolicy(Access.ADMIN, Scope.COLLECTION);

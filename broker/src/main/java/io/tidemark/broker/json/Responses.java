@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.AnalyzerRevisions;
 import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TextFields;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.CollectionIdentity;
 import io.tidemark.api.log.LogClient.Change;
@@ -56,11 +57,17 @@ public final class Responses {
         };
     }
 
-    public static JsonBody describeScan(ScanPage page) {
+    /** @param joinsTexts adds a {@code text} to each document with text fields */
+    public static JsonBody describeScan(ScanPage page, boolean joinsTexts) {
         return json -> {
             json.writeNumberProperty("snapshot_ts", page.snapshotTs());
             json.writeStringProperty("next_cursor", page.nextCursor());
-            writeDocuments(json, filterList(page.entries(), entry -> !entry.getIsDeleted()), FieldSelection.ALL);
+            writeObjects(json, "documents", filterList(page.entries(), entry -> !entry.getIsDeleted()), entry -> {
+                DocumentWriter.writeDocument(json, entry, FieldSelection.ALL, "vector");
+                if (joinsTexts && TextFields.hasFields(entry.getText())) {
+                    DocumentWriter.writeUtf8Property(json, "text", TextFields.joinFields(entry.getText()));
+                }
+            });
             writeObjects(json, "deletes", filterList(page.entries(), StoredDocument::getIsDeleted), entry -> {
                 DocumentWriter.writeUtf8Property(json, "id", entry.getId());
                 json.writeNumberProperty("version", entry.getVersion());

@@ -35,6 +35,8 @@ const collectionInput = getInput("collection");
 let collections = [];
 let searchController = new AbortController();
 let typingTimer = 0;
+/** The choices under an earlier key, which are neither stored nor shown. @type {ReturnType<typeof readUncheckedFields>} */
+let pendingUncheckedFields = [];
 /** Whether the lists show a state that can end without any input. */
 let needsRetry = false;
 
@@ -78,6 +80,7 @@ export function clearSearch(hint) {
   COLLECTION_INPUT_IDS.forEach((id) => (getInput(id).value = ""));
   sessionStorage.removeItem(FORM_ITEM);
   sessionStorage.removeItem(UNCHECKED_FIELDS_ITEM);
+  pendingUncheckedFields = [];
   showEverywhere(hint);
   results.ariaBusy = "false";
 }
@@ -88,15 +91,16 @@ export async function resetSearch() {
   const name = getCollectionName();
   collectionInput.value = name;
   const values = COLLECTION_INPUT_IDS.map((id) => ({ id, value: getInput(id).value }));
-  const uncheckedFields = readUncheckedFields();
+  const uncheckedFields = [...readUncheckedFields(), ...pendingUncheckedFields];
   clearSearch("");
+  pendingUncheckedFields = key ? uncheckedFields : [];
   if (!key) {
     form.reset();
   }
   results.ariaBusy = "true";
   await captureError(refreshCollections());
   if (key === getApiKey()) {
-    writeUncheckedFields(uncheckedFields.filter(({ collection }) => findCollection(collection)));
+    collections.forEach((collection) => restoreUncheckedFields(collection.name));
     if (findCollection(name)) {
       values.forEach(({ id, value }) => (getInput(id).value = value));
     }
@@ -217,6 +221,7 @@ async function runSearch(signal, outdatedModes) {
   const firstReadableTs = Math.max(collection.created_ts, collection.published_ts ?? 0);
   updateTimeline({ createdTs: firstReadableTs, latestTs: collection.snapshot_ts });
   const selectedTs = resolveSelectedTs();
+  restoreUncheckedFields(name);
   showTextFields(collection);
   getElement("#vector-row", HTMLElement).hidden = !collection.vector_dimensions;
   getInput("vector").placeholder = `A JSON array of ${collection.vector_dimensions} numbers`;
@@ -289,6 +294,15 @@ async function describeCollection(name) {
 /** @returns {{collection: string, field: string}[]} by name, so that they outlast a reindex or a replacement */
 function readUncheckedFields() {
   return JSON.parse(sessionStorage.getItem(UNCHECKED_FIELDS_ITEM) ?? "[]");
+}
+
+/** @param {string} name of a collection that the current key has proved to cover */
+function restoreUncheckedFields(name) {
+  const restored = pendingUncheckedFields.filter(({ collection }) => collection === name);
+  if (restored.length > 0) {
+    pendingUncheckedFields = pendingUncheckedFields.filter(({ collection }) => collection !== name);
+    writeUncheckedFields([...readUncheckedFields(), ...restored]);
+  }
 }
 
 /** @param {ReturnType<typeof readUncheckedFields>} entries */

@@ -170,9 +170,9 @@ final class BrokerTransport implements AutoCloseable {
                                 broker.recordResponseStart();
                                 reader.readContent(content);
                             });
-            // The reader has checked a successful batch, and a GET follows a HEAD that proves nothing.
+            // The reader has checked a successful batch, and the connection a response to HEAD.
             hasResponded = (reader != null && response.status() == 200)
-                    || call.method().equals("HEAD")
+                    || (call.method().equals("HEAD") && response.status() != 0)
                     || isBrokerResponse(call, response);
             if (hasResponded || response.status() != 200) {
                 broker.recordStatus(response.status(), System.nanoTime() - startNanos);
@@ -253,6 +253,8 @@ final class BrokerTransport implements AutoCloseable {
                 // The broker answers every request whose body it has asked for, and any other can be repeated.
                 request.addHeader("Expect", "100-continue");
             }
+        } else if (call.method().equals("POST")) {
+            request.addHeader("Content-Length", 0);
         }
         return request;
     }

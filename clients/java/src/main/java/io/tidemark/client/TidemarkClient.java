@@ -116,7 +116,7 @@ public final class TidemarkClient implements AutoCloseable {
     /** Drops a collection. Like a write, it is not repeated when its outcome is unknown. */
     public void deleteCollection(String collection) {
         String path = formatPath(collection, "");
-        writes.commitCollectionChange("DELETE", path, null, List.of(path));
+        writes.commitCollectionChange("POST", path + "/drop", null, List.of(path));
     }
 
     /**

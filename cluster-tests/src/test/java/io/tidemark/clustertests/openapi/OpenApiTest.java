@@ -305,7 +305,7 @@ class OpenApiTest {
                         .map(query -> callOperation("search", "large", search.formatted(query))))
                 .anyMatch(page ->
                         page.has("omits_matches") && !page.get("next_cursor").isNull());
-        callOperation("drop_collection", "large", "");
+        callOperation("post_drop", "large", "");
     }
 
     private void callSearches(long commitTs) {

@@ -37,7 +37,9 @@ public record CollectionRoutes(ClusterView view, CollectionService collections, 
                         Method.PUT, path, "create_collection", Exchange.DEADLINE_PARAMETERS, this::createCollection),
                 new JsonRoute(Method.GET, path, "get_collection", this::getCollection),
                 new JsonRoute(
-                        Method.DELETE, path, "drop_collection", Exchange.DEADLINE_PARAMETERS, this::dropCollection));
+                        Method.DELETE, path, "drop_collection", Exchange.DEADLINE_PARAMETERS, this::dropCollection),
+                new JsonRoute(
+                        Method.POST, path + "/drop", "post_drop", Exchange.DEADLINE_PARAMETERS, this::dropByPost));
     }
 
     private JsonBody listCollections(Exchange exchange) {
@@ -63,6 +65,14 @@ public record CollectionRoutes(ClusterView view, CollectionService collections, 
         Deadline deadline = exchange.createDefaultDeadline();
         collections.getCurrentCollection(name, deadline);
         return countDocuments(name, deadline);
+    }
+
+    /** A proxy may repeat a DELETE whose response it has lost, and then reports that the collection does not exist. */
+    private JsonBody dropByPost(Exchange exchange) {
+        if (exchange.readBody().length > 0) {
+            throw new TidemarkException(ErrorCode.INVALID_REQUEST, "A drop has no body; send none");
+        }
+        return dropCollection(exchange);
     }
 
     private JsonBody dropCollection(Exchange exchange) {

@@ -1,6 +1,6 @@
 # `bulk-load` could mix two versions of a file
 
-**Found by** an independent tester, as a lead without a script. A JSON file that was replaced during the load gave some ranges from each version, and the load succeeded.
+**Found by** the independent tester of the clients (`bulk_load_mixes_replaced_file`). A JSON file that was replaced during the load gave some ranges from each version, and the load succeeded.
 
 **Cause.** Each range of 8 MiB opens the file by its name.
 

@@ -16,8 +16,13 @@ It was at most 2.4 s, from 10 or 15 s after each of these: the successor's end, 
 
 **Cost.** By the code, an indexer that restarts at a new address waits until the first heartbeat that is 2 s after its predecessor's last.
 
-**Not covered.** The status does not list the idle process, and a purge does not wait for it. Two processes that also advertise the same host name and port
-are still one node to the controller, and abort each other's flushes.
-`IndexerTest.processesWithOneNameAndAddressDoNotAbortEachOthersFlushes` shows that with two indexers and a fake controller, and is expected to fail.
+**Not covered.** The status does not list the idle process, and a purge does not wait for it.
+
+**One name and one address (N33).** Two processes that also advertise the same host name and port are one node to the controller, and still aborted each other's flushes.
+The result of an edit now names the node's active attempt. A process that finds a later one than its own logs a warning, and begins no attempt until the node's partitions
+have not been flushed for 30 s. That timeout doubles each time, so it comes to exceed any flush. A new process still begins at once, so a restart costs nothing.
+A lease in the controller would have delayed every restart. If a dead process's last command begins an attempt after its successor's, the successor waits once for 30 s.
+`IndexerTest.processesWithOneNameAndAddressDoNotAbortEachOthersFlushes` was the expected failure; `TakeoverDelayTest` is new. It was not run on separate processes,
+and a purge does not wait for the idle one's cache.
 
 **Tests.** `NodeRegistryTest`, `IndexerTest.onlyTheProcessAtTheAssignedAddressUsesAName`.

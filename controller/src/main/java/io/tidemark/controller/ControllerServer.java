@@ -1,5 +1,6 @@
 package io.tidemark.controller;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.Cut;
@@ -37,6 +38,7 @@ public final class ControllerServer implements AutoCloseable {
     private static final long PROPOSAL_TIMEOUT_SECONDS = 10;
     private static final long UPTIME_RECORD_INTERVAL_MICROS = 1_000_000;
 
+    private final RateLimiter warningRate = RateLimiter.create(1.0 / 60);
     private final EventLoop loop = new EventLoop("controller");
     // Raft calls can block, and the Raft apply thread waits for the lock of `member`, so they need threads of their
     // own.
@@ -206,7 +208,12 @@ public final class ControllerServer implements AutoCloseable {
                     .thenComposeAsync(_ -> current.proposeEntry(entry.toByteString()), proposer::submitTask)
                     .orTimeout(PROPOSAL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .exceptionally(failure -> {
-                        LOG.debug("The outcome of the cut at {} is unknown", entry.getClockTs(), failure);
+                        if (warningRate.tryAcquire()) {
+                            LOG.warn(
+                                    "The outcome of the cut at {} is unknown: {}",
+                                    entry.getClockTs(),
+                                    failure.toString());
+                        }
                         dispatchAction(target -> target.handleProposalFailure(entry.getProposalId()));
                         return ByteString.EMPTY;
                     });

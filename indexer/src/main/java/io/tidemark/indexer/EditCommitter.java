@@ -1,6 +1,9 @@
 package io.tidemark.indexer;
 
+import io.tidemark.api.cluster.Assignments;
+import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.BeginAttempt;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
@@ -32,6 +35,7 @@ final class EditCommitter {
     private final Executor coordinator;
     private final Consumer<Task> finishListener;
     private final Runnable attemptListener;
+    private final TakeoverDelay takeoverDelay = new TakeoverDelay(this::sumFlushedTimestamps);
     private final List<Task> readyTasks = new ArrayList<>();
     private long attemptId = NO_ATTEMPT;
     private boolean isCommandInFlight;
@@ -70,7 +74,7 @@ final class EditCommitter {
         }
         boolean isDue = System.nanoTime() - nextCommandNanos >= 0;
         if (attemptId == NO_ATTEMPT) {
-            if (isDue) {
+            if (isDue && takeoverDelay.hasEnded(System.nanoTime())) {
                 beginAttempt();
             }
         } else if (!readyTasks.isEmpty() && (isDue || !areTasksRunning)) {
@@ -94,7 +98,7 @@ final class EditCommitter {
         nextCommandNanos = System.nanoTime() + BATCH_INTERVAL_NANOS;
         List<Task> tasks = List.copyOf(readyTasks);
         readyTasks.clear();
-        EditManifests.Builder edits = EditManifests.newBuilder();
+        EditManifests.Builder edits = EditManifests.newBuilder().setNodeName(nodeName);
         tasks.forEach(task -> edits.addEdits(task.getEdit()));
         sendCommand(Command.newBuilder().setEditManifests(edits), result -> finishEdits(tasks, result));
     }
@@ -110,13 +114,28 @@ final class EditCommitter {
             }
             finishListener.accept(task);
         }
-        if (failedCount > 0) {
+        if (result != null && attemptId != NO_ATTEMPT && result.getAttemptId() > attemptId) {
+            LOG.warn(
+                    "Another process uses --name {}; this indexer is idle while that one flushes. Stop one of them",
+                    nodeName);
+            endAttempt();
+            takeoverDelay.startDelay(System.nanoTime());
+        } else if (failedCount > 0) {
             LOG.warn("Ending attempt {}: {} of {} edits are not confirmed", attemptId, failedCount, tasks.size());
             endAttempt();
         }
     }
 
+    private long sumFlushedTimestamps() {
+        ClusterView view = controller.getView();
+        return Assignments.getPartitions(view, nodeName, Role.INDEXER).stream()
+                .mapToLong(partition -> view.getManifest(partition).getFlushedTs())
+                .sum();
+    }
+
+    /** Also ends a takeover delay, because the placement decides between processes at different addresses. */
     void endAttempt() {
+        takeoverDelay.cancelDelay();
         attemptId = NO_ATTEMPT;
         readyTasks.forEach(finishListener);
         readyTasks.clear();

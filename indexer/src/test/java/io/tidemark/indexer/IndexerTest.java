@@ -12,7 +12,6 @@ import io.tidemark.index.segment.Retention;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.node.NodeConfig;
-import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.FakeController;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -123,7 +122,6 @@ class IndexerTest {
 
     /** Each process may begin one attempt. A third attempt follows a rejected flush, and aborts the other process's attempt. */
     @Test
-    @ExpectedFailure(bug = "returned_indexer_stops_flushes", message = "the attempts of two processes")
     void processesWithOneNameAndAddressDoNotAbortEachOthersFlushes() throws Exception {
         NodeConfig first = cluster.createConfig("indexer", Role.INDEXER);
         NodeConfig second = new NodeConfig(

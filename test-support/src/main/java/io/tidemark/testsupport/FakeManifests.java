@@ -47,6 +47,10 @@ final class FakeManifests {
             attemptIdByNode.put(command.getBeginAttempt().getNodeName(), nextAttemptId);
             result.setAttemptId(nextAttemptId++);
         }
+        if (command.hasEditManifests()) {
+            result.setAttemptId(
+                    attemptIdByNode.getOrDefault(command.getEditManifests().getNodeName(), 0L));
+        }
         command.getConfirmDeletion().getObjectKeysList().forEach(garbageKeys::remove);
         command.getEditManifests().getEditsList().forEach(edit -> result.addEditApplied(applyEdit(edit)));
     }

@@ -63,6 +63,11 @@ public final class ObjectLedger {
         return nextAttemptId++;
     }
 
+    /** Returns 0 if the node has no active attempt. */
+    public long findAttemptId(String nodeName) {
+        return nodeName.isEmpty() ? 0 : attemptIdsByNode.getOrDefault(nodeName, 0L);
+    }
+
     public void abortAttempt(String nodeName) {
         attemptIdsByNode.remove(nodeName);
     }

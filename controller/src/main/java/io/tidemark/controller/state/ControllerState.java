@@ -9,6 +9,7 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.EditManifests;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.LoadPhase;
@@ -427,10 +428,11 @@ public final class ControllerState {
             case BEGIN_ATTEMPT ->
                 result.setAttemptId(
                         ledger.beginAttempt(command.getBeginAttempt().getNodeName()));
-            case EDIT_MANIFESTS ->
-                command.getEditManifests()
-                        .getEditsList()
-                        .forEach(edit -> result.addEditApplied(manifests.applyEdit(edit, ts, changes)));
+            case EDIT_MANIFESTS -> {
+                EditManifests edits = command.getEditManifests();
+                edits.getEditsList().forEach(edit -> result.addEditApplied(manifests.applyEdit(edit, ts, changes)));
+                result.setAttemptId(ledger.findAttemptId(edits.getNodeName()));
+            }
             case CONFIRM_DELETION ->
                 ledger.confirmDeletion(command.getConfirmDeletion().getObjectKeysList());
             case SET_PIN -> result.setPin(retention.setPin(command.getSetPin(), ts, cutLog.getTruncatedTs()));

@@ -176,6 +176,24 @@ class ControllerStateTest {
     }
 
     @Test
+    void resultOfAnEditNamesTheActiveAttemptOfItsNode() {
+        long abortedId = executeCommand(ControllerFixtures.beginAttempt("indexer"))
+                .getCommandResult()
+                .getAttemptId();
+        long activeId = executeCommand(ControllerFixtures.beginAttempt("indexer"))
+                .getCommandResult()
+                .getAttemptId();
+        Command.Builder edit = Command.newBuilder();
+        edit.getEditManifestsBuilder().addEdits(createFlush(abortedId, "a1-0"));
+        assertThat(executeCommand(edit.build()).getCommandResult().getAttemptId())
+                .isZero();
+
+        edit.getEditManifestsBuilder().setNodeName("indexer");
+        assertThat(executeCommand(edit.build()).getCommandResult().getAttemptId())
+                .isEqualTo(activeId);
+    }
+
+    @Test
     void pinHoldsTheHorizonButNotReplacedObjects() {
         long attemptId = beginAttempt();
         applyEdit(createFlush(attemptId, "a1-0"));

@@ -5,6 +5,7 @@ import static io.tidemark.integrity.ControllerCalls.awaitResult;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
@@ -60,6 +61,7 @@ public final class GarbageCollector {
     private static final long POSTPONED_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int DELETION_BATCH_SIZE = 1000;
 
+    private final RateLimiter warningRate = RateLimiter.create(1.0 / 60);
     private final String nodeName;
     private final ControllerClient controller;
     private final ObjectStore store;
@@ -230,7 +232,9 @@ public final class GarbageCollector {
         try {
             return checkpointWriter.needsTakeover();
         } catch (IOException e) {
-            LOG.debug("Cannot list the checkpoints", e);
+            if (warningRate.tryAcquire()) {
+                LOG.warn("Cannot list the checkpoints: {}", e.toString());
+            }
             return false;
         }
     }

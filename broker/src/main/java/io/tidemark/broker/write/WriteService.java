@@ -211,9 +211,9 @@ public final class WriteService {
         if (view.isControllerMemoryLow()) {
             throw new TidemarkException(
                     ErrorCode.OVERLOADED,
-                    "The metadata of the retained log has reached its limit, a third of the controller's heap or 3 GiB."
+                    "The metadata of the retained log and objects has reached its limit, a third of the controller's heap or 3 GiB."
                             + " Writes resume as the log expires: lower log_retention, raise the controllers' -Xmx,"
-                            + " or check that indexing runs and no object is damaged");
+                            + " or check that indexing runs, no object is damaged and the object store permits deletions");
         }
     }
 

@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
 public final class ObjectLedger {
     private static final int MAX_GARBAGE_KEY_COUNT = 10_000;
 
+    /** A map entry, a message and two strings. */
+    private static final long RETIRED_OBJECT_BYTES = 256;
+
     private final Map<String, Long> attemptIdsByNode = new TreeMap<>();
     private final Map<String, StateSnapshot.RetiredObject> retiredObjects = new LinkedHashMap<>();
     private ObjectStoreBinding objectStore;
@@ -101,6 +104,10 @@ public final class ObjectLedger {
                 deletedFileCount++;
             }
         }
+    }
+
+    public long estimateHeapBytes() {
+        return RETIRED_OBJECT_BYTES * retiredObjects.size();
     }
 
     public long getDeletedFileCount() {

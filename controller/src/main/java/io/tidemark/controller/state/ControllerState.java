@@ -271,9 +271,9 @@ public final class ControllerState {
         return new ErasureProgress(blockers);
     }
 
-    /** Returns the memory of the state that grows with the log, and expires with it. */
+    /** Returns the memory of the state that grows with the writes, until the log expires and the store deletes replaced objects. */
     public long estimateRetainedHeapBytes() {
-        return cutLog.estimateHeapBytes();
+        return cutLog.estimateHeapBytes() + ledger.estimateHeapBytes();
     }
 
     public Cut getLatestCut() {

@@ -175,6 +175,23 @@ class ControllerStateTest {
         assertThat(listGarbage()).containsExactly("a1-0.rows", "a1-1.rows");
     }
 
+    /** The brokers refuse writes while this estimate exceeds a part of the heap. */
+    @Test
+    void undeletedObjectsCountTowardsTheRetainedMemory() {
+        long abortedId = beginAttempt();
+        beginAttempt();
+        for (int count = 0; count < 1_000; count++) {
+            applyEdit(createFlush(abortedId, "a1-" + count));
+        }
+        long retainedBytes = state.estimateRetainedHeapBytes();
+
+        Command.Builder deletion = Command.newBuilder();
+        deletion.getConfirmDeletionBuilder().addAllObjectKeys(listGarbage());
+        executeCommand(deletion.build());
+
+        assertThat(retainedBytes - state.estimateRetainedHeapBytes()).isGreaterThan(100_000);
+    }
+
     @Test
     void resultOfAnEditNamesTheActiveAttemptOfItsNode() {
         long abortedId = executeCommand(ControllerFixtures.beginAttempt("indexer"))

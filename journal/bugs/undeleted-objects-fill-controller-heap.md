@@ -1,0 +1,15 @@
+# Objects that the store did not delete filled the controllers' heap (N80)
+
+**Found by** the developers, from a lead. While the store refuses deletions, every merge adds its inputs to the controllers' list of retired objects. The check that
+refuses writes before the controllers' heap is full did not count that list. A test shows the omission; I did not run a controller out of memory.
+
+**Cause.** `ControllerState.estimateRetainedHeapBytes` counted only the cuts.
+
+**Fix.** It adds 256 bytes for each retired object, a figure from the objects' layouts. Writes then get `overloaded`, with a message that names deletions, and so no new
+objects are retired. Forgetting old entries would need no refusal, but erasures and the hold on replaced objects depend on them.
+
+**Cost.** A cluster whose store never deletes stops accepting writes, where its controllers would have stopped.
+
+**Test.** `ControllerStateTest.undeletedObjectsCountTowardsTheRetainedMemory`.
+
+**Open.** N80's other half stands: [a merge's native memory grows with its rows](large-merge-exhausts-heap.md). A bound needs a maximum segment size, which I did not attempt.

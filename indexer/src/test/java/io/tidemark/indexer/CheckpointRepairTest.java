@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Checkpoint;
+import io.tidemark.api.proto.Epoch;
+import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.indexer.checkpoint.Checkpoints;
@@ -78,6 +80,32 @@ class CheckpointRepairTest extends RepairFixture {
 
         AWAIT.until(() -> isStoreValid() || !listLostSegments().isEmpty());
         assertThat(listLostSegments()).hasSize(1);
+    }
+
+    /** Release 0.5.0 wrote the checkpoint in an idle history, which a restore of all disks and clocks has abandoned. */
+    @Test
+    void replaysTheWritesBelowTheIdleFlushOfACheckpointWithoutAClusterId() throws Exception {
+        controller.epochHistory =
+                EpochHistory.newBuilder().addEpochs(Epoch.newBuilder().setId(1)).build();
+        Checkpoint.Builder abandoned = Checkpoints.readNewest(cluster.store, _ -> {}).toBuilder()
+                .clearClusterId()
+                .clearPosition();
+        abandoned.getLastWriteBuilder().setTs(firstSegment.getThroughTs()).setEpochId(1);
+        abandoned
+                .getManifestsBuilder(0)
+                .setFlushedTs(commitOperations(Stream.of(createUpsert(1).setVersion(9))));
+        mergeFirstSegment();
+        wipeIndexer();
+        restoreStore(firstCopy);
+        cluster.store.deleteObjects(Checkpoints.listKeys(cluster.store));
+        Checkpoints.writeCheckpoint(cluster.store, firstSegment.getThroughTs(), abandoned.build(), directory);
+        startIndexer();
+
+        AWAIT.until(this::isStoreValid);
+        assertThat(cluster.readDocuments(0, cluster.log.getLatestTs())
+                        .getFirst()
+                        .getVersion())
+                .isEqualTo(9);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.tidemark.indexer.repair;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
@@ -75,7 +76,7 @@ final class LogReplay {
             }
         }
         workspace.readLog(
-                Math.max(base.getFlushedTs(), logTruncatedTs),
+                Longs.max(base.getFlushedTs(), getSharedThroughTs(), logTruncatedTs),
                 current.getFlushedTs(),
                 slice -> writePart(slice, workspace.getRetention(isSkipped)));
         // Only the order among the segments of one collection matters.

@@ -2,6 +2,7 @@ package io.tidemark.indexer.repair;
 
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.Checkpoint;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
@@ -36,6 +37,19 @@ record RepairCheckpoints(ObjectStore store, BackupSource backup, ClusterView vie
         return result;
     }
 
+    /** Release 0.5.0 recorded only the last write. Its later, idle flushes may be of a history that a restore has abandoned. */
+    private static Checkpoint limitToKnownHistory(Checkpoint checkpoint) {
+        if (!checkpoint.getClusterId().isEmpty()) {
+            return checkpoint;
+        }
+        Checkpoint.Builder limited = checkpoint.toBuilder();
+        for (PartitionManifest.Builder manifest : limited.getManifestsBuilderList()) {
+            manifest.setFlushedTs(Math.min(
+                    manifest.getFlushedTs(), Math.max(checkpoint.getLastWrite().getTs(), manifest.getLossTs())));
+        }
+        return limited.build();
+    }
+
     private @Nullable Checkpoint readStored(String key, List<IOException> readFailures) {
         try {
             return Checkpoints.readCheckpoint(store, key);
@@ -54,7 +68,7 @@ record RepairCheckpoints(ObjectStore store, BackupSource backup, ClusterView vie
         for (String key : keys.reversed()) {
             Checkpoint checkpoint = key.compareTo(endKey) < 0 ? reader.apply(key) : null;
             T result = checkpoint != null && Checkpoints.isInHistory(checkpoint, view)
-                    ? attempt.tryCheckpoint(key, checkpoint)
+                    ? attempt.tryCheckpoint(key, limitToKnownHistory(checkpoint))
                     : null;
             if (result != null) {
                 return result;

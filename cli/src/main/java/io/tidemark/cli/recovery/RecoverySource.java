@@ -110,11 +110,28 @@ final class RecoverySource {
                             + ". If that was a mistake, run recover with only --collection,"
                             + " which names the last checkpoint that has them");
                 }
-                return candidate;
+                return Optional.of(selectComplete(candidate.orElseThrow(), sortedKeys.tailSet(key)));
             }
             collections.forEach(collection -> earlierNamesById.put(collection.getId(), collection.getName()));
         }
         return Optional.empty();
+    }
+
+    /** Returns the first checkpoint of {@code keys} that restores what {@code oldest} names and has its objects, or else {@code oldest}. */
+    private StoredCheckpoint selectComplete(StoredCheckpoint oldest, Set<String> keys) throws IOException {
+        Set<String> storedKeys = Set.copyOf(store.listKeys(""));
+        for (String key : keys) {
+            Optional<StoredCheckpoint> candidate = StoredCheckpoint.readCheckpoint(store, key);
+            Checkpoint content = candidate.map(StoredCheckpoint::content).orElse(Checkpoint.getDefaultInstance());
+            List<RecoveryPoint> points = listPoints(content);
+            if (points.equals(listPoints(oldest.content()))
+                    && points.stream()
+                            .flatMap(point -> StoredPartition.streamNeededKeys(content, point))
+                            .allMatch(storedKeys::contains)) {
+                return candidate.orElseThrow();
+            }
+        }
+        return oldest;
     }
 
     private boolean hasRequestedSnapshot(Checkpoint content) {

@@ -65,6 +65,34 @@ class RecoverySourceTest {
         }
     }
 
+    /** While damage is recorded, a store keeps earlier checkpoints without the replaced objects of intact partitions. */
+    @Test
+    void prefersACheckpointThatHasTheObjectsOfTheSnapshot(@TempDir Path directory) throws IOException {
+        RecoveryOptions options = new RecoveryOptions();
+        options.snapshotTs = 30L;
+        try (ObjectStore store = ObjectStore.open(directory.toString())) {
+            for (long ts : List.of(50L, 60L)) {
+                Checkpoint.Builder checkpoint = Checkpoint.newBuilder().setFormatVersion(Checkpoints.FORMAT_VERSION);
+                checkpoint.addCollectionsBuilder().setName("tickets").setPartitionCount(1);
+                checkpoint
+                        .addManifestsBuilder()
+                        .setFlushedTs(40)
+                        .addSegmentsBuilder()
+                        .setName("a1-p0-" + ts)
+                        .addFilesBuilder()
+                        .setExtension("rows");
+                Checkpoints.writeCheckpoint(store, ts, checkpoint.build(), directory);
+            }
+            assertThat(new RecoverySource(store, options, _ -> {}).getCheckpointKey())
+                    .endsWith("50");
+
+            Files.createFile(directory.resolve("a1-p0-60.rows"));
+
+            assertThat(new RecoverySource(store, options, _ -> {}).getCheckpointKey())
+                    .endsWith("60");
+        }
+    }
+
     @Test
     void refusesATimestampThatTheHistorySkips(@TempDir Path directory) throws IOException {
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder().setFormatVersion(Checkpoints.FORMAT_VERSION);

@@ -12,8 +12,7 @@ An unmerged loaded segment is replaced directly, if its row and key counts agree
 **Rejected, by reasoning.** Keeping the loaded segment unmerged protects only the other collections. Copying all rows through the log makes a large
 reindex exceed `max_pinned_log_mib` with its own writes. The indexers cannot write to the backup.
 
-**What remains.** A `bulk-load`, a large `recover` and a reindex by release 0.6.0 have no such source. Other collections that share their lost segment are
-repaired only once that collection is dropped or replaced.
+**What remains.** A `bulk-load`, a large `recover` and a reindex by release 0.6.0 have no such source. See [the lost load](n2-loaded-rows-not-repaired.md).
 
 **Cost.** A new field `reindex_sources`. A repair reads each source partition that can have ids of its own partition.
 

@@ -5,9 +5,12 @@ reindexed, and the cluster was lost some minutes later. No form of `recover` res
 
 **Cause.** A checkpoint can restore a collection only once its partitions have flushed its publication, and the checkpoints from before the publication expire.
 
-**Fix.** A pause yields to a publication after one flush interval, until the partitions have flushed it (`PublicationFlush`). I rejected holding the last earlier
-checkpoint: during a pause, it would hold erased segments for good. A partition that damage blocks already keeps the checkpoints from before that damage.
+**Fix.** A pause yields to a publication after one flush interval, until the partitions have flushed it (`PublicationFlush`). A partition that damage blocks already keeps the checkpoints from before that damage.
 
-**Cost.** A publication during a pause causes a flush of all partitions. A backlog that outlasts the held checkpoints still leaves the gap until it is flushed.
+That left the gap during a flush backlog. Holding the last earlier checkpoint had been rejected, because a pause would hold erased segments for good, but a pause now yields.
+`PublicationHold` therefore keeps it until the newest checkpoint has flushed the publication, and follows earlier unflushed publications of that name. A store on a low disk
+holds none, since the flushes may be waiting for that space.
 
-**Test.** `IndexerTest.flushesAPublicationWhilePaused`.
+**Cost.** A publication during a pause causes a flush of all partitions. During a backlog, the store keeps one more checkpoint with its segments for each publication.
+
+**Tests.** `IndexerTest.flushesAPublicationWhilePaused`, `CheckpointWriterTest.keepsACheckpointFromBeforeAPublicationThatIsNotFlushed`.

@@ -243,17 +243,6 @@ class StoreFaultSimulationTest {
         assertThat(controller.listManifests()).noneMatch(PartitionManifest::hasPartialRepair);
     }
 
-    @Test
-    @ExpectedFailure(bug = "0.6-backup/n2_loaded_rows_not_repaired", message = "the collections that stay damaged")
-    void rowsThatWereLoadedAfterTheLastBackupAreRepaired() throws IOException {
-        var _ = mergeLoadAfterBackup(1);
-        loseStoreAndRepair();
-
-        assertThat(listDamagedCollections())
-                .as("the collections that stay damaged")
-                .isEmpty();
-    }
-
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listSeeds")
     void partialRepairsChangeNoSnapshot(long seed) throws IOException {

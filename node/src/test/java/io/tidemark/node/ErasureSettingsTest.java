@@ -3,6 +3,7 @@ package io.tidemark.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.testsupport.ExpectedFailure;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,14 @@ class ErasureSettingsTest {
         assertThat(settings.maxErasureDelay()).hasHours(876_024);
         assertThat(settings.maxErasureDelay().minus(settings.computeErasureWait()))
                 .hasSeconds((24 * 60 - 61) * 30);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "n9_tight_delay_shortens_copy_hold", message = "the copy hold")
+    void aTightDelayLeavesTheWholeCopyHold() {
+        Settings settings = Settings.parseOverrides(Map.of("log_retention", "3h", "max_erasure_delay", "181m"));
+
+        assertThat(settings.computeStoreCopyHold()).as("the copy hold").isEqualTo(settings.computeRequiredCopyHold());
     }
 
     @Test

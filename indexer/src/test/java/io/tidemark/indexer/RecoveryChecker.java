@@ -18,13 +18,13 @@ import org.apache.lucene.util.IORunnable;
 
 /**
  * Checks the runbook's promise, without the rules of the garbage collector: until the last damage has ended, each collection
- * that has lost rows stays recoverable from the store's earlier checkpoints, even after it is dropped.
+ * that lacks rows stays recoverable from the store's earlier checkpoints, even after it is dropped.
  */
 final class RecoveryChecker {
     private final SimulatedController controller;
     private final SimulatedStore store;
     private final StoreModel model;
-    /** The collections that have lacked rows since the store last had no damage. */
+    /** The collections that lack rows, or lacked them at their drop since the store last had no damage. */
     private final Set<Collection> affectedCollections = new HashSet<>();
 
     private final Set<RecoveryPoint> verifiedPoints = new HashSet<>();
@@ -53,6 +53,7 @@ final class RecoveryChecker {
         if (!controller.mayHaveDamage()) {
             affectedCollections.clear();
         }
+        affectedCollections.removeIf(collection -> !controller.isCollectionDropped(collection.getId()));
         for (PartitionManifest manifest : controller.listManifests()) {
             for (SegmentInfo segment : manifest.getSegmentsList()) {
                 if (SegmentObject.listObjects(manifest.getPartition(), List.of(segment)).stream()

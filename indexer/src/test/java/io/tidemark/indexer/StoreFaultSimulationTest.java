@@ -243,6 +243,25 @@ class StoreFaultSimulationTest {
         assertThat(controller.listManifests()).noneMatch(PartitionManifest::hasPartialRepair);
     }
 
+    @Test
+    void aBackupOfAPartialRepairIsABaseAfterTheLogHasMovedOn() throws IOException {
+        Collection loaded = mergeLoadAfterBackup(1);
+        loseStoreAndRepair();
+        runTicks(1);
+        for (Map.Entry<String, byte[]> object : store.objects.entrySet()) {
+            Files.write(backupDirectory.resolve(object.getKey()), object.getValue());
+        }
+        replaceCollection(loaded);
+        repairAllDamage();
+        runTicks(45);
+        assertThat(controller.getLogTruncatedTs())
+                .isGreaterThanOrEqualTo(log.changes.getLast().commitTs());
+
+        loseStoreAndRepair();
+
+        assertThat(listDamagedSegments()).isEmpty();
+    }
+
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listSeeds")
     void partialRepairsChangeNoSnapshot(long seed) throws IOException {

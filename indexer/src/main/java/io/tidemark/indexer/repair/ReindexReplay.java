@@ -5,6 +5,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.math.IntMath;
 import io.tidemark.api.CopiedRows;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.log.Mutation;
@@ -101,7 +102,8 @@ final class ReindexReplay {
                             || Checkpoints.getOldestSnapshotTs(checkpoint, sourcePartition) > copy.getCreatedTs()) {
                         return null;
                     }
-                    return tryBase(checkpoint.getManifests(sourcePartition));
+                    return tryBase(
+                            PartialRepairs.selectManifest(checkpoint.getManifests(sourcePartition), source.getId()));
                 });
         return copied != null
                 ? copied

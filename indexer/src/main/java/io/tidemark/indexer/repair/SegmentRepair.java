@@ -219,13 +219,21 @@ final class SegmentRepair {
                         .setPartition(target.partition())
                         .build();
         if (ManifestOrder.isNewer(base, manifest)
-                || base.getSegmentsList().contains(target.info())
+                || (!base.hasPartialRepair() && base.getSegmentsList().contains(target.info()))
                 || triedVersions.contains(base.getVersion())
                 || !isContinuedByLog(base)) {
             return null;
         }
         triedVersions.add(base.getVersion());
-        return tryReplay(key + " and the log", base, List.of());
+        Replacement replacement = base.getSegmentsList().contains(target.info())
+                ? null
+                : tryReplay(key + " and the log", base, List.of());
+        return replacement != null || !base.hasPartialRepair()
+                ? replacement
+                : tryReplay(
+                        "the partial repair of " + key + " and the log",
+                        PartialRepairs.applySubstitutes(base),
+                        base.getPartialRepair().getExcludedCollectionIdsList());
     }
 
     /**

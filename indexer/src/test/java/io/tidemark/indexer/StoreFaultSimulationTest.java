@@ -417,11 +417,13 @@ class StoreFaultSimulationTest {
 
     private void checkRollbackBeforeDeletion(String keyPart) throws IOException {
         writeRecordsThatLeaveTheLog();
-        Map<String, byte[]> copy = Map.copyOf(store.objects);
+        String checkpointKey = Checkpoints.listKeys(store).getLast();
+        Map<String, byte[]> copy =
+                Map.copyOf(Maps.filterKeys(store.objects, key -> !Checkpoints.isKey(key) || key.equals(checkpointKey)));
         SegmentInfo replaced = controller.getManifest(0).getSegments(0);
         commitEdit(indexer.mergeSegments(0, new MergePolicy.Merge(List.of(replaced), true), 1));
         List<String> neededKeys = new ArrayList<>(ObjectKeys.listKeys(List.of(replaced)));
-        neededKeys.add(Checkpoints.listKeys(store).getLast());
+        neededKeys.add(checkpointKey);
         store.deletionListener = key -> {
             if (key.contains(keyPart) && neededKeys.contains(key)) {
                 neededKeys.clear();

@@ -24,10 +24,10 @@ Such a broker also has one permit, so a read of a large document waits for one l
 overflows of a larger one, and long queries of several collections wait for each other, as P11 states.
 
 **A slow download** (`n51_slow_download_refuses_large_response`) is such a case, and stays open. These figures are from the code, for 448 MiB of heap; neither option was built.
-A get of 50 MB reserves 108 MB, above the 93 MB that one request may hold of the capacity, so it keeps the only overflow until its last byte is sent.
+A get of 50 MB reserves 103 MiB, above the 93 MiB that one request may hold of the capacity, so it keeps the only overflow until its last byte is sent.
 
-- Releasing each document once it is sent frees the overflow only after 7 MB or more, and the other request waits at most 5 s. The outcome would depend on the client's speed.
-- Moving a complete response from the overflow into the capacity works only while it leaves the other collections their quarter, that is up to about 52 MB. Two responses
+- Releasing each document once it is sent frees the overflow only after 5 MiB or more, and the other request waits at most 5 s. The outcome would depend on the client's speed.
+- Moving a complete response from the overflow into the capacity works only while it leaves the other collections their quarter, that is up to about 52 MiB. Two responses
   of 64 MiB and that quarter exceed the capacity and the overflow together.
 
 A fix must therefore keep the response off the heap: in a temporary file, or by fetching while it is sent, which turns a reader's failure into a truncated response.

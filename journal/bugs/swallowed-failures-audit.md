@@ -28,6 +28,4 @@
 | `EventLoop` logs an `Error` and goes on | It is not silent, but a node that it has left inconsistent keeps running. |
 | `SnapshotInstaller` waits for the reload without a timeout | Not examined further. |
 | The timers of `RenewedPin` and `ProgressReporter` end at an unexpected exception | The command then fails when its snapshot expires, or prints no progress. |
-| `PendingQuery` waits without a timeout | See below. |
-
-`PendingQuery` relies on its scatter, which ends every query at its deadline. If the dispatch of a batch throws, its queries have no scatter. No input is known to cause that.
+| `PendingQuery` waits without a timeout | Its scatter ends every query at its deadline, also after an exception in the dispatch, which the scatter's executor catches and logs. Only the encoding of a batch precedes the scatter. |

@@ -62,7 +62,7 @@ class ParsedRequestSizesTest {
         String body = "{\"query\": \"" + character.repeat(1_000) + "\"}";
 
         assertThat(ParsedRequestSizes.estimateSearchBytes(ReadParser.parseSearch(body.getBytes(UTF_8))))
-                .isGreaterThanOrEqualTo(1_000 * tokenCount * MIN_ELEMENT_BYTES);
+                .isGreaterThanOrEqualTo(1_000L * tokenCount * MIN_ELEMENT_BYTES);
     }
 
     /** A {@link ParsedQuery} is counted by the size of its text. */

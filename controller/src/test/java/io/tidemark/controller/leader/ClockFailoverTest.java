@@ -236,7 +236,7 @@ class ClockFailoverTest {
     void aWallClockThatStepsAllTheTimeStartsOneEpochAMinute() {
         runTerm(5, new Member());
         for (int second = 0; second < 150; second++) {
-            leader.wallClockOffsetMicros = second % 2 * 20 * SECOND_MICROS;
+            leader.wallClockOffsetMicros = second % 2 * 20L * SECOND_MICROS;
             continueTerm(1, leader);
         }
 

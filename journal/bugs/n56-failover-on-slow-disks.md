@@ -1,9 +1,18 @@
-# With slow fsyncs, a failover of the controllers takes over 2 s
+# With slow fsyncs, a failover of the controllers took over 2 s
 
-`n56_failover_on_slow_disks`. **Found by** the independent tester of the log. With fsyncs of 200 ms, writes resume 2.7 s or more after the loss of the controllers' leader.
+**Found by** the independent tester of the log (`n56_failover_on_slow_disks`). With fsyncs of 200 ms, writes resumed 2.7 s or more after the loss of the controllers' leader.
 
-**Cause.** The election and the first cut wait for a chain of fsyncs, 13 by a count in the code.
+**Cause.** The election and the first cut waited for a chain of fsyncs. The candidate and the voter each replaced their term file, which takes two. The new term's first entry repeats the
+configuration, and its checksummed copy took two more.
 
-**Open.** No fix was tried. By that count, the report's suggestion saves 4 of them, which leaves about 2.2 s.
+**Fix.** The term file is padded to 64 bytes and overwritten in place, with one fsync. A file of another size is still replaced. The copy of the configuration is written only if the members
+have changed. The successor now calls fsync six times through its first entry, and the voter adds one.
 
-**Test.** `StorageSyncTest.failoverFitsTwoSecondsOnSlowDisks` is expected to fail.
+**Why this is safe.** Term and vote are still durable before any reply. A disk writes one sector atomically, and a corrupt term file was already
+[repaired from the log](empty-or-missing-raft-file.md), under the recovery guard. An earlier configuration entry with the same members gives the same majorities.
+
+**What remains.** A split vote repeats the election, and slower disks still exceed 2 s. Three of the six fsyncs create the new term's segment, which Ratis starts with each term.
+
+**Cost.** None. The first term after an upgrade replaces the file.
+
+**Tests.** `StorageSyncTest.failoverFitsTwoSecondsOnSlowDisks`; `TermFileTest.failedWriteLeavesThePreviousTerm` has both kinds of write.

@@ -217,7 +217,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     @Override
     public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
         try {
-            configurationFile.writeEntry(LogEntryProto.newBuilder()
+            configurationFile.writeEntryIfChanged(LogEntryProto.newBuilder()
                     .setTerm(term)
                     .setIndex(index)
                     .setConfigurationEntry(configuration)

@@ -1,11 +1,15 @@
 package io.tidemark.raft;
 
+import com.google.common.base.Strings;
 import io.tidemark.platform.DurableFiles;
+import io.tidemark.platform.LockedDirectories;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Properties;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
@@ -16,6 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /** A member's term and vote, in the format of Ratis. A failed write leaves the previous content. Thread-safe. */
 final class TermFile implements RaftStorageMetadataFile {
+    /** Less than a sector, which a disk writes atomically. The padding is empty lines. */
+    static final int SIZE_BYTES = 64;
+
     private static final Logger LOG = LoggerFactory.getLogger(TermFile.class);
 
     private final Path path;
@@ -28,7 +35,7 @@ final class TermFile implements RaftStorageMetadataFile {
     }
 
     @Override
-    public RaftStorageMetadata getMetadata() throws IOException {
+    public synchronized RaftStorageMetadata getMetadata() throws IOException {
         RaftStorageMetadata metadata = readMetadata();
         if (metadata == null) {
             throw new IOException(path + " is missing or corrupt");
@@ -38,11 +45,16 @@ final class TermFile implements RaftStorageMetadataFile {
 
     @Override
     public synchronized void persist(RaftStorageMetadata metadata) throws IOException {
-        // The AtomicFileOutputStream of Ratis renames even after a failed write.
-        DurableFiles.replaceFile(
-                path,
-                Files.writeString(
-                        temporaryPath, "term=" + metadata.getTerm() + "\nvotedFor=" + metadata.getVotedFor() + "\n"));
+        String text = "term=" + metadata.getTerm() + "\nvotedFor=" + metadata.getVotedFor() + "\n";
+        byte[] content = Strings.padEnd(text, SIZE_BYTES, '\n').getBytes(StandardCharsets.UTF_8);
+        if (Files.exists(path) && Files.size(path) == content.length) {
+            // An election waits for two of these writes, and a replacement of the file takes two fsyncs.
+            LockedDirectories.checkLock(path);
+            DurableFiles.syncPath(Files.write(path, content, StandardOpenOption.WRITE));
+        } else {
+            // The AtomicFileOutputStream of Ratis renames even after a failed write.
+            DurableFiles.replaceFile(path, Files.write(temporaryPath, content));
+        }
         storedTerm = metadata.getTerm();
     }
 

@@ -157,8 +157,7 @@ class FullDiskRecoveryTest {
             List<RatisMember> members =
                     group.listRunningNodes().stream().map(group::getRatisMember).toList();
             for (int index : group.listRunningNodes()) {
-                Files.createDirectory(
-                        Path.of(group.listFiles(index, "raft-meta").getFirst() + ".tmp"));
+                Files.createDirectory(Path.of(group.trimTermFile(index) + ".tmp"));
             }
 
             long term = members.getFirst().getStatus().getTerm();

@@ -217,6 +217,12 @@ final class RaftGroupFixture implements AutoCloseable {
         }
     }
 
+    /** Gives the term file the size that Ratis writes, so that the next term replaces it through {@code raft-meta.tmp}. */
+    Path trimTermFile(int index) throws IOException {
+        Path path = listFiles(index, "raft-meta").getFirst();
+        return Files.writeString(path, Files.readString(path).strip() + "\n");
+    }
+
     /** Stores a snapshot of the values that the node has applied. */
     void compactLog(int index) throws IOException {
         ListState state = nodes[index].state();

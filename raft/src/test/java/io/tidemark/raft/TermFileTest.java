@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -52,7 +53,8 @@ class TermFileTest {
                                 division.getMemberId().getGroupId())))
                 .setLeaderTerm(1_000)
                 .build();
-        String script = "mount -t tmpfs -o nr_blocks=1 tmpfs \"$0\" && echo > \"$0/filler\" && echo && exec cat";
+        String script = "mount -t tmpfs -o nr_blocks=1 tmpfs \"$0\" && echo > \"$0/filler\" && truncate -s "
+                + TermFile.SIZE_BYTES + " \"$0/sparse\" && echo && exec cat";
         Process namespace = new ProcessBuilder(
                         "unshare", "--map-root-user", "--mount", "sh", "-c", script, mountPoint.toString())
                 .start();
@@ -60,7 +62,7 @@ class TermFileTest {
             assumeTrue(namespace.getInputStream().read() == '\n', "Cannot mount a tmpfs in a user namespace");
             // The monitor keeps an election from storing a term meanwhile.
             synchronized (division) {
-                Path path = group.listFiles(0, "raft-meta").getFirst();
+                Path path = group.trimTermFile(0);
                 String previousContent = Files.readString(path);
                 Path link = Files.createSymbolicLink(
                         Path.of(path + ".tmp"), Path.of("/proc/" + namespace.pid() + "/root" + mountPoint, "term"));
@@ -71,6 +73,18 @@ class TermFileTest {
                 assertThat(previousContent)
                         .contains("term=" + member.getStatus().getTerm() + "\n");
                 Files.delete(link);
+
+                // A write in place fails likewise where it needs a block, as on a copy-on-write file system.
+                Path original = Files.move(path, path.resolveSibling("original"));
+                Files.createSymbolicLink(path, Path.of("/proc/" + namespace.pid() + "/root" + mountPoint, "sparse"));
+                assertThatThrownBy(() -> member.handleAppend(heartbeat.toBuilder()
+                                        .setLeaderTerm(1_001)
+                                        .build())
+                                .join())
+                        .matches(StorageRepair::isFileSystemFailure);
+                assertThat(previousContent)
+                        .contains("term=" + member.getStatus().getTerm() + "\n");
+                Files.move(original, path, StandardCopyOption.REPLACE_EXISTING);
             }
         } finally {
             namespace.destroy();

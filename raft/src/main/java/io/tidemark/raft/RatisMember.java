@@ -446,6 +446,14 @@ final class RatisMember implements AutoCloseable {
         if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
             voteTimeout.resetBackoff();
         }
+        // The guard bounds what this member had acknowledged. A new leader's commit index can be lower.
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && completeness.mayHaveLostEntries()) {
+            MemberStatus status = getStatus();
+            if (guard.listMembersAhead(status).isEmpty()
+                    && division.getRaftLog().getFlushIndex() >= status.getLastEntryIndex()) {
+                completeness.recordCatchUp();
+            }
+        }
         // The request's leaderCommit is capped at its last entry, so it would hide any lag.
         long commitIndex = request.getLeaderCommit();
         for (CommitInfoProto commitInfo : request.getCommitInfosList()) {
@@ -457,11 +465,6 @@ final class RatisMember implements AutoCloseable {
                 && division.getInfo().getLastAppliedIndex()
                         >= replayEndIndex.accumulateAndGet(commitIndex, Math::min)) {
             livenessExpiryNanos = System.nanoTime() + LIVENESS_TIMEOUT.toNanos();
-            // A new leader's commit index can be below entries that this member had acknowledged.
-            if (completeness.mayHaveLostEntries()
-                    && guard.listMembersAhead(getStatus()).isEmpty()) {
-                completeness.recordCatchUp();
-            }
             long term = request.getLeaderTerm();
             if (followedTerm.getAndSet(term) != term) {
                 LOG.info("Following {} in term {}, caught up through index {}", groupName, term, commitIndex);

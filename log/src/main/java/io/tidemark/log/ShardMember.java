@@ -114,12 +114,15 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
         applyListener.run();
     }
 
-    /** Does not block. A batch that is already applied or being proposed adds no Raft entry. */
+    /** Does not block. A batch that is already applied, being proposed or past its deadline adds no Raft entry. */
     CompletableFuture<AppendReply> appendBatch(AppendRequest request) {
         BatchId id = request.hasBatch() ? request.getBatch().getId() : request.getProbe();
         AppendReply known = state.findBatch(id);
         boolean isLeader = isLeader();
-        if (!request.hasBatch() || !isLeader || known.getOutcome() == AppendReply.Outcome.APPLIED) {
+        if (!request.hasBatch()
+                || !isLeader
+                || known.getOutcome() == AppendReply.Outcome.APPLIED
+                || isPastDeadline(request.getBatch())) {
             return CompletableFuture.completedFuture(
                     known.toBuilder().setIsLeader(isLeader).build());
         }
@@ -127,6 +130,12 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
         LogFormat.checkVersion(request.getBatch().getFormatVersion());
         CompletableFuture<AppendReply> proposal = proposals.computeIfAbsent(id, _ -> proposeBatch(request.getBatch()));
         return proposal.whenComplete((_, _) -> proposals.remove(id, proposal));
+    }
+
+    /** Such a batch is void in every later cut, and its text would enter the log files after a purge that has erased it. */
+    private boolean isPastDeadline(Batch batch) {
+        return batch.getCommitDeadlineTs()
+                <= controller.getView().getLatestCut().getTs();
     }
 
     private CompletableFuture<AppendReply> proposeBatch(Batch batch) {

@@ -3,6 +3,7 @@ package io.tidemark.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.proto.ShardReport;
+import io.tidemark.log.proto.AppendReply;
 import io.tidemark.log.proto.AppendRequest;
 import io.tidemark.log.proto.BatchId;
 import io.tidemark.testsupport.FakeController;
@@ -32,16 +33,36 @@ class ShardMemberTest {
 
     /** Returns the entry's index. */
     private long appendBatch() {
-        BatchId id = BatchId.newBuilder().setNumber(++batchCount).build();
-        member.appendBatch(AppendRequest.newBuilder()
-                        .setBatch(LogFormat.buildBatch(id, 1, List.of(TestRecords.buildRecord(1, "id", 0, 0))))
+        sendBatch(++batchCount, controller.getLatestCut().getTs() + 1);
+        return member.getAppliedIndex();
+    }
+
+    private AppendReply sendBatch(long number, long deadlineTs) {
+        BatchId id = BatchId.newBuilder().setNumber(number).build();
+        return member.appendBatch(AppendRequest.newBuilder()
+                        .setBatch(LogFormat.buildBatch(id, deadlineTs, List.of(TestRecords.buildRecord(1, "id", 0, 0))))
                         .build())
                 .join();
-        return member.getAppliedIndex();
     }
 
     private String getPreferredMember() throws IOException {
         return member.readPage(-1, new RecordFilter.ByCollection(1)).getPreferredMember();
+    }
+
+    @Test
+    void aBatchPastItsDeadlineIsAnsweredLikeAProbe() {
+        long deadlineTs = controller.getLatestCut().getTs() + 1;
+        assertThat(sendBatch(1, deadlineTs).getOutcome()).isEqualTo(AppendReply.Outcome.APPLIED);
+        long appliedIndex = member.getAppliedIndex();
+        controller.commitCut(1, true);
+
+        AppendReply reply = sendBatch(2, deadlineTs);
+
+        assertThat(member.getAppliedIndex()).isEqualTo(appliedIndex);
+        assertThat(reply.getOutcome()).isEqualTo(AppendReply.Outcome.UNKNOWN);
+        assertThat(reply.getIsLeader()).isTrue();
+        assertThat(reply.getAppliedIndex()).isEqualTo(appliedIndex);
+        assertThat(sendBatch(1, deadlineTs).getOutcome()).isEqualTo(AppendReply.Outcome.APPLIED);
     }
 
     @Test

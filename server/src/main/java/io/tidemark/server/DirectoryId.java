@@ -17,7 +17,7 @@ final class DirectoryId {
 
     private DirectoryId() {}
 
-    /** Returns an id that is not 0. That of a copy of the directory differs, because the copy has caches of its own. */
+    /** Returns an id that is not 0. On one host, that of a copy or a clone differs, because it has caches of its own. */
     static long readOrCreateId(Path directory) {
         Path file = directory.resolve(FILE_NAME);
         long id = new SecureRandom().nextLong();
@@ -29,6 +29,7 @@ final class DirectoryId {
                     .newHasher()
                     .putBytes(Files.readAllBytes(file))
                     .putLong((long) Files.getAttribute(file, "unix:ino"))
+                    .putLong((long) Files.getAttribute(file, "unix:dev"))
                     .hash()
                     .asLong();
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package io.tidemark.controller.placement;
 
+import com.google.common.net.HostAndPort;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.NodeInfo;
@@ -20,11 +21,18 @@ import java.util.stream.Stream;
 /**
  * The replicated record of the readers, indexers and brokers that have run, by name and address. Heartbeats exist only in memory,
  * and only for the process that has a name now. A record with caches ends only if its process has deleted them, another process
- * runs on its data directory or at its name and address, or it is stopped and drained.
+ * runs on its host and data directory or at its name and address, or it is stopped and drained.
  */
 public final class KnownNodes {
     public static final List<String> CACHE_ROLES =
             List.of(Role.KEYWORD_READER.getWireName(), Role.VECTOR_READER.getWireName(), Role.INDEXER.getWireName());
+
+    /** On another host, a disk that has moved looks like a block-level clone, whose original keeps its caches. */
+    private record Directory(String host, long id) {
+        Directory(NodeInfo node, long id) {
+            this(HostAndPort.fromString(node.getAddress()).getHost(), id);
+        }
+    }
 
     private final Map<String, KnownNode> nodesByKey = new TreeMap<>();
 
@@ -50,14 +58,14 @@ public final class KnownNodes {
     public void addChanges(List<ClusterStatus.Node> nodes, Topology topology, Entry.Builder entry) {
         Set<String> listedNames = new HashSet<>();
         Set<String> liveNames = new HashSet<>();
-        Set<Long> liveDirectoryIds = new HashSet<>();
+        Set<Directory> liveDirectories = new HashSet<>();
         Map<String, NodeReport> liveReportsByKey = new HashMap<>();
         for (ClusterStatus.Node node : nodes) {
             NodeReport report = node.getReport();
             listedNames.add(report.getNode().getName());
             if (node.getIsAlive()) {
                 liveNames.add(report.getNode().getName());
-                liveDirectoryIds.add(report.getDirectoryId());
+                liveDirectories.add(new Directory(report.getNode(), report.getDirectoryId()));
                 liveReportsByKey.put(formatKey(report.getNode()), report);
             }
         }
@@ -65,7 +73,7 @@ public final class KnownNodes {
         nodesByKey.forEach((key, node) -> {
             String name = node.getNode().getName();
             boolean isListed = listedNames.contains(name);
-            boolean hasEnded = liveDirectoryIds.contains(node.getDirectoryId())
+            boolean hasEnded = liveDirectories.contains(new Directory(node.getNode(), node.getDirectoryId()))
                     || isDrained(node, topology)
                     || (!node.getHasCaches() && (liveNames.contains(name) || !isListed));
             if (liveReportsByKey.containsKey(key) || !hasEnded) {

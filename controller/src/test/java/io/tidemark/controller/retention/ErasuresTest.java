@@ -404,7 +404,7 @@ class ErasuresTest {
 
     @Test
     void purgeWaitsForAProcessWhoseNameAnotherHasTakenUntilItIsDrained() {
-        long purgeTs = purgeAfterReaderMoves(2);
+        long purgeTs = purgeAfterReaderMoves("new:1", 2);
         assertThat(listBlockers(purgeTs)).containsExactly("ABSENT_NODE reader@old:1");
         assertThat(getStatus().getCacheNodesList()).contains("reader@old:1");
 
@@ -417,7 +417,12 @@ class ErasuresTest {
 
     @Test
     void purgeDoesNotWaitForTheOldAddressOfADataDirectory() {
-        assertThat(listBlockers(purgeAfterReaderMoves(1))).isEmpty();
+        assertThat(listBlockers(purgeAfterReaderMoves("old:2", 1))).isEmpty();
+    }
+
+    @Test
+    void purgeWaitsForTheOriginalOfADiskThatMayHaveBeenClonedToAnotherHost() {
+        assertThat(listBlockers(purgeAfterReaderMoves("new:1", 1))).containsExactly("ABSENT_NODE reader@old:1");
     }
 
     @Test
@@ -469,11 +474,11 @@ class ErasuresTest {
         assertThat(listBlockers(laterTs)).isEmpty();
     }
 
-    private long purgeAfterReaderMoves(long newDirectoryId) {
+    private long purgeAfterReaderMoves(String newAddress, long newDirectoryId) {
         reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
         reader.setDirectoryId(1).getNodeBuilder().setAddress("old:1");
         advanceClock(Duration.ZERO);
-        reader.setDirectoryId(newDirectoryId).getNodeBuilder().setAddress("new:1");
+        reader.setDirectoryId(newDirectoryId).getNodeBuilder().setAddress(newAddress);
         long purgeTs = startPurge("first").getTs();
         advanceClock(Duration.ofMinutes(11));
         flushPartitions();

@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 
 /**
  * The replicated record of the readers, indexers and brokers that have run, by name and address. Heartbeats exist only in memory,
- * and only for the process that has a name now. A record with caches ends only if its process has deleted them, another process
- * runs on its host and data directory or at its name and address, or it is stopped and drained.
+ * and only for the process that has a name now. A record with caches ends only if its process has deleted them, or another process
+ * runs on its host and data directory or at its name and address. A drain only hides it, because a drain can be undone.
  */
 public final class KnownNodes {
     public static final List<String> CACHE_ROLES =
@@ -73,11 +73,16 @@ public final class KnownNodes {
         nodesByKey.forEach((key, node) -> {
             String name = node.getNode().getName();
             boolean isListed = listedNames.contains(name);
+            boolean isDrained = isDrained(node, topology);
+            boolean isLive = liveReportsByKey.containsKey(key);
             boolean hasEnded = liveDirectories.contains(new Directory(node.getNode(), node.getDirectoryId()))
-                    || isDrained(node, topology)
-                    || (!node.getHasCaches() && (liveNames.contains(name) || !isListed));
-            if (liveReportsByKey.containsKey(key) || !hasEnded) {
-                planned.put(key, node.toBuilder().setIsRetired(!isListed).build());
+                    || (!node.getHasCaches() && (isDrained || liveNames.contains(name) || !isListed));
+            if (isLive || !hasEnded) {
+                planned.put(
+                        key,
+                        node.toBuilder()
+                                .setIsRetired(!isListed || (isDrained && !isLive))
+                                .build());
             }
         });
         liveReportsByKey.forEach((key, report) -> {

@@ -173,8 +173,7 @@ public record ErasureBlockers(
     }
 
     private void addAbsentNodes(List<Blocker> blockers) {
-        Set<String> absentNames = new TreeSet<>(erasures.listCacheNodes());
-        topology.getDrainingNodesList().forEach(absentNames::remove);
+        Set<String> absentNames = new TreeSet<>(erasures.listCacheNodes(topology));
         Map<String, String> absentMembersByAddress = new TreeMap<>();
         shards.forEach(
                 shard -> shard.getMembersList().forEach(address -> absentMembersByAddress.put(address, address)));

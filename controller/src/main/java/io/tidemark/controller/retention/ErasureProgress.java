@@ -112,7 +112,7 @@ public final class ErasureProgress {
         ClusterStatus.Builder status = ClusterStatus.newBuilder()
                 .setErasedThroughTs(erasures.getErasedThroughTs())
                 .addAllCacheNodes(Stream.concat(
-                                erasures.listCacheNodes().stream(),
+                                erasures.listCacheNodes(blockers.topology()).stream(),
                                 blockers.knownNodes().streamAbsentCacheNodes(blockers.nodes(), blockers.topology()))
                         .distinct()
                         .toList());

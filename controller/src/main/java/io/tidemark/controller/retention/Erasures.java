@@ -3,6 +3,7 @@ package io.tidemark.controller.retention;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.CollectionNames;
@@ -102,9 +103,9 @@ public final class Erasures {
         return completedPurgeTimestamps.contains(ts);
     }
 
-    /** Returns the names of the readers and indexers whose disks may hold segments. */
-    List<String> listCacheNodes() {
-        return List.copyOf(cacheNodes);
+    /** Returns the names of the undrained readers and indexers whose disks may hold segments. */
+    List<String> listCacheNodes(Topology topology) {
+        return List.copyOf(Sets.difference(cacheNodes, Set.copyOf(topology.getDrainingNodesList())));
     }
 
     /** Returns when the latest scheduled erasure began, or else when the schedule did. */
@@ -146,7 +147,7 @@ public final class Erasures {
                 .forEach(assignment -> cacheNodes.add(assignment.getNode().getName()));
     }
 
-    /** The disk of a node that is drained and then stopped is the operator's to erase. */
+    /** Only for an entry of release 0.6.0 or earlier. Later ones keep the names, because a drain can be undone. */
     public void removeDrainedNodes(Topology topology, Placement placement) {
         topology.getDrainingNodesList().forEach(cacheNodes::remove);
         recordPlacement(placement);

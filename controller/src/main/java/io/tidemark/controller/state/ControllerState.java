@@ -156,10 +156,11 @@ public final class ControllerState {
         expireState(entry, ts, changes);
         if (entry.hasErasureDecisions()) {
             erasures.applyDecisions(entry.getErasureDecisions(), ts, retention.getGcHorizonTs(), cutLog.listShards());
-            erasures.removeDrainedNodes(topology, placement);
         }
         if (StoredFormat.tracksIdentity(entry)) {
             erasures.retainCopies(copies::isHidden);
+        } else if (entry.hasErasureDecisions()) {
+            erasures.removeDrainedNodes(topology, placement);
         }
         erasures.advanceErasures(retention.getGcHorizonTs(), manifests, selectLiveIds(entry), ts, changes);
         epochs.recordCut(entry, entryTerm != term, cut, changes);

@@ -425,6 +425,30 @@ class ErasuresTest {
         assertThat(listBlockers(purgeAfterReaderMoves("new:1", 1))).containsExactly("ABSENT_NODE reader@old:1");
     }
 
+    /** Without a directory id, only the placement has recorded the node, as after an upgrade. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void purgeWaitsForAStoppedNodeWhoseDrainWasUndone(long directoryId) {
+        String name = directoryId == 0 ? "reader" : "spare";
+        reader.setDirectoryId(directoryId).getNodeBuilder().setName(name);
+        advanceClock(Duration.ZERO);
+        isReaderAlive = false;
+        setDraining("reader", true);
+        setDraining(name, true);
+        applyEntry(createEntry().setPlacement(Placement.getDefaultInstance()));
+        long purgeTs = startPurge("first").getTs();
+        advanceClock(Duration.ofMinutes(4));
+        assertThat(listBlockers(purgeTs)).noneMatch(blocker -> blocker.startsWith("ABSENT_NODE"));
+        assertThat(getStatus().getCacheNodesList()).isEmpty();
+        assertThat(state.listKnownNodes()).isEmpty();
+
+        setDraining(name, false);
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+
+        assertThat(listBlockers(purgeTs)).containsExactly("ABSENT_NODE " + name);
+    }
+
     @Test
     void purgeWaitsForTheCachesOfAnotherRoleAlsoWhileTheirNodeIsAbsent() {
         reader.setNode(NodeInfo.newBuilder().setName("broker").addRoles("broker"))
@@ -472,6 +496,12 @@ class ErasuresTest {
 
         assertThat(listBlockers(earlierTs)).isEmpty();
         assertThat(listBlockers(laterTs)).isEmpty();
+    }
+
+    private void setDraining(String name, boolean isDraining) {
+        executeCommand(Command.newBuilder()
+                .setChangeTopology(ChangeTopology.newBuilder().setNodeName(name).setIsDraining(isDraining))
+                .build());
     }
 
     private long purgeAfterReaderMoves(String newAddress, long newDirectoryId) {

@@ -11,6 +11,6 @@ scan, but the erasure's scan had already run.
 deletes a replaced object. It retries that step until it succeeds; the cached copy stays until then, so the erasure waits for the node.
 
 **Cost.** Two requests to the controller for each object that the store lacks. A process that is paused within one upload for a whole purge, and is
-killed before the deletion, still leaves that object to the next erasure.
+killed before the deletion, left that object behind [until a later fix](purge-misses-upload-of-killed-node.md).
 
 **Test.** `UnusedCachesTest.leavesNoObjectOfASegmentThatIsReplacedMeanwhile`.

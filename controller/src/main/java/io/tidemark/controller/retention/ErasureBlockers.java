@@ -1,5 +1,6 @@
 package io.tidemark.controller.retention;
 
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.ErasureStatus.Blocker;
 import io.tidemark.api.proto.ErasureStatus.Blocker.Kind;
@@ -39,6 +40,26 @@ public record ErasureBlockers(
         long latestTs) {
     /** Returns an empty list exactly if {@code erasure} is complete. Omits the steps that cannot begin yet. */
     List<Blocker> listBlockers(Erasure erasure) {
+        List<Blocker> blockers = listBlockersBeforeFinalScan(erasure);
+        return blockers.isEmpty() && erasure.getIsPurge() ? listFinalScanBlockers(erasure) : blockers;
+    }
+
+    /** Until a node has cleaned its cache, it can upload a replaced object from it, and be killed before it deletes that again. */
+    private List<Blocker> listFinalScanBlockers(Erasure purge) {
+        String role = Role.INDEXER.getWireName();
+        return streamLiveReports()
+                .filter(report -> report.getNode().getRolesList().contains(role))
+                .filter(report ->
+                        purge.getFinalScanTs() == 0 || report.getCleanedTsOrDefault(role, 0) < purge.getFinalScanTs())
+                .map(report -> report.getNode().getName())
+                .map(name -> createBlocker(
+                        Kind.OBJECT_STORE,
+                        name,
+                        "The indexer " + name + " has not finished the final scan of the object store"))
+                .toList();
+    }
+
+    List<Blocker> listBlockersBeforeFinalScan(Erasure erasure) {
         List<Blocker> blockers = new ArrayList<>();
         addRetention(erasure, "snapshot_retention", settings.snapshotRetention(), blockers);
         addRetention(erasure, "log_retention", settings.computeEffectiveLogRetention(), blockers);

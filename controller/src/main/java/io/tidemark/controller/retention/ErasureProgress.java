@@ -78,6 +78,9 @@ public final class ErasureProgress {
                         .addAllCompletedPurgeTimestamps(erasure.getRestartedPurgeTimestampsList());
             } else if (remaining.isEmpty()) {
                 decisions.setErasedThroughTs(erasure.getTs());
+            } else if (erasure.getFinalScanTs() == 0
+                    && blockers.listBlockersBeforeFinalScan(erasure).isEmpty()) {
+                decisions.addFinalScanPurgeTimestamps(erasure.getTs());
             } else if (remaining.stream().anyMatch(blocker -> blocker.getKind() == ErasureStatus.Blocker.Kind.NODE)) {
                 // A log file or a reader's run can hold later writes too, and is deleted only once those are flushed.
                 requiresFlush |=

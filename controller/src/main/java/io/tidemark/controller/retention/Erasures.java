@@ -263,6 +263,9 @@ public final class Erasures {
         pending.removeIf(erasure ->
                 erasure.getIsPurge() ? purgeTimestamps.contains(erasure.getTs()) : erasure.getTs() <= erasedThroughTs);
         drops.removeIf(drop -> drop.getTs() <= erasedThroughTs);
+        if (decisions.getFinalScanPurgeTimestampsCount() > 0) {
+            startFinalScans(Set.copyOf(decisions.getFinalScanPurgeTimestampsList()), ts);
+        }
         if (decisions.getRequiresFlush()) {
             requireFlush(ts);
         }
@@ -272,6 +275,14 @@ public final class Erasures {
         if (decisions.getStartsScheduledErasure()) {
             startScheduledErasure(ts, shards);
         }
+    }
+
+    private void startFinalScans(Set<Long> purgeTimestamps, long ts) {
+        pending.replaceAll(erasure ->
+                erasure.getIsPurge() && erasure.getFinalScanTs() == 0 && purgeTimestamps.contains(erasure.getTs())
+                        ? erasure.toBuilder().setFinalScanTs(ts).build()
+                        : erasure);
+        updateCleanupTimestamps();
     }
 
     /** Adds an erasure at the pinned GC horizon, because a pin must not keep what was deleted before its snapshot. */
@@ -347,14 +358,7 @@ public final class Erasures {
                     && (isNewlyDue || changes.getManifestsCount() > 0)
                     && streamUnmergedPartitions(erasure, manifests).findAny().isEmpty()) {
                 pending.set(index, erasure.toBuilder().setCleanupTs(ts).build());
-                plan.clearCleanupTimestamps();
-                pending.stream()
-                        .mapToLong(Erasure::getCleanupTs)
-                        .filter(cleanupTs -> cleanupTs != 0)
-                        .sorted()
-                        .distinct()
-                        .forEach(plan::addCleanupTimestamps);
-                hasPlanChanged = true;
+                updateCleanupTimestamps();
             }
         }
         plannedThroughTs = gcHorizonTs;
@@ -363,6 +367,17 @@ public final class Erasures {
             hasPlanChanged = false;
             changes.setErasurePlan(plan);
         }
+    }
+
+    private void updateCleanupTimestamps() {
+        plan.clearCleanupTimestamps();
+        pending.stream()
+                .mapToLong(erasure -> Math.max(erasure.getCleanupTs(), erasure.getFinalScanTs()))
+                .filter(cleanupTs -> cleanupTs != 0)
+                .sorted()
+                .distinct()
+                .forEach(plan::addCleanupTimestamps);
+        hasPlanChanged = true;
     }
 
     private void addLaterDrop(Collection collection, Manifests manifests) {

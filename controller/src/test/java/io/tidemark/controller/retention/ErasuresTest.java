@@ -3,6 +3,7 @@ package io.tidemark.controller.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.cluster.ErasurePlans;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.ChangeTopology;
 import io.tidemark.api.proto.ClusterStatus;
@@ -447,6 +448,32 @@ class ErasuresTest {
         flushPartitions();
 
         assertThat(listBlockers(purgeTs)).containsExactly("ABSENT_NODE " + name);
+    }
+
+    /** The reader may upload a replaced object from its cache, and be killed before it deletes that object again. */
+    @Test
+    void purgeWaitsForAScanOfTheStoreThatFollowsTheCleanupOfAllCaches() {
+        logNode.getNodeBuilder().addRoles("indexer");
+        long purgeTs = startPurge("first").getTs();
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        isReaderAlive = false;
+        advanceClock(Duration.ofSeconds(1));
+        logNode.putCleanedTs("indexer", state.getLatestTs());
+        advanceClock(Duration.ofSeconds(1));
+        assertThat(listBlockers(purgeTs)).containsExactly("ABSENT_NODE reader");
+
+        isReaderAlive = true;
+        reader.putCleanedTs("keyword-reader", state.getLatestTs());
+        for (int cut = 0; cut < 3; cut++) {
+            assertThat(listBlockers(purgeTs)).containsExactly("OBJECT_STORE log");
+            advanceClock(Duration.ofSeconds(1));
+        }
+        assertThat(ErasurePlans.isCleanupDue(getPlan(), logNode.getCleanedTsOrThrow("indexer"), state.getLatestTs()))
+                .isTrue();
+
+        logNode.putCleanedTs("indexer", state.getLatestTs());
+        assertThat(listBlockers(purgeTs)).isEmpty();
     }
 
     @Test

@@ -341,9 +341,18 @@ public final class Erasures {
         return erasure;
     }
 
-    /** Ends each cut. Adds the plan to {@code changes} if it has changed. */
+    /**
+     * Ends each cut. Adds the plan to {@code changes} if it has changed.
+     *
+     * @param awaitsFlushOfDrops false for an entry of release 0.6.0 or earlier
+     */
     public void advanceErasures(
-            long gcHorizonTs, Manifests manifests, LongPredicate isLive, long ts, ViewUpdate.Builder changes) {
+            long gcHorizonTs,
+            Manifests manifests,
+            LongPredicate isLive,
+            boolean awaitsFlushOfDrops,
+            long ts,
+            ViewUpdate.Builder changes) {
         drops.reversed().stream()
                 .takeWhile(drop -> drop.getTs() == ts)
                 .forEach(drop -> addLaterDrop(drop.getCollection(), manifests));
@@ -351,7 +360,7 @@ public final class Erasures {
             Erasure erasure = pending.get(index);
             boolean isNewlyDue = erasure.getTs() > plannedThroughTs;
             if (isNewlyDue) {
-                addTargets(erasure, manifests, isLive);
+                addTargets(erasure, manifests, isLive, awaitsFlushOfDrops ? drops : List.of());
             }
             if (erasure.getCleanupTs() == 0
                     && erasure.getCopyIdsCount() == 0
@@ -409,7 +418,11 @@ public final class Erasures {
                 .anyMatch(segment -> SegmentCollections.containsId(segment, collectionId));
     }
 
-    private void addTargets(Erasure erasure, Manifests manifests, LongPredicate isLive) {
+    private void addTargets(
+            Erasure erasure, Manifests manifests, LongPredicate isLive, List<ErasureSnapshot.Drop> awaitedDrops) {
+        Map<Long, Long> dropTsById = awaitedDrops.stream()
+                .collect(
+                        Collectors.toMap(drop -> drop.getCollection().getId(), ErasureSnapshot.Drop::getTs, Math::max));
         long[] droppedTimestamps = new long[partitionCount];
         drops.stream()
                 .takeWhile(drop -> drop.getTs() <= erasure.getTs())
@@ -423,7 +436,8 @@ public final class Erasures {
                         createTarget(
                                 erasure,
                                 manifests.getManifest(partition),
-                                Math.max(getDroppedTs(partition), droppedTimestamps[partition]))));
+                                Math.max(getDroppedTs(partition), droppedTimestamps[partition]),
+                                dropTsById)));
         requireFlush(erasure.getTs());
     }
 
@@ -444,7 +458,7 @@ public final class Erasures {
         // No merge rewrites the substitutes of a partial repair.
         return manifest.getFlushedTs() < erasure.getTs()
                 || manifest.hasPartialRepair()
-                || !ErasurePlans.selectMergeInputs(manifest, createTarget(erasure, manifest, droppedTs))
+                || !ErasurePlans.selectMergeInputs(manifest, createTarget(erasure, manifest, droppedTs, Map.of()))
                         .isEmpty();
     }
 
@@ -456,13 +470,16 @@ public final class Erasures {
         return plan.getTargetsOrDefault(partition, ErasurePlan.Target.getDefaultInstance());
     }
 
-    /** Keeps the later drops of which a segment, or a flush that is still running, may have rows. */
-    private ErasurePlan.Target createTarget(Erasure erasure, PartitionManifest manifest, long droppedTs) {
+    /** Keeps the later drops of which a segment, or a flush that is still running, may have rows. Later erasures need them too. */
+    private ErasurePlan.Target createTarget(
+            Erasure erasure, PartitionManifest manifest, long droppedTs, Map<Long, Long> dropTsById) {
         return ErasurePlan.Target.newBuilder()
                 .setErasureTs(erasure.getTs())
                 .setDroppedTs(droppedTs)
                 .addAllLaterDroppedIds(getTarget(manifest.getPartition()).getLaterDroppedIdsList().stream()
-                        .filter(id -> manifest.getFlushedTs() < erasure.getTs() || hasCollection(manifest, id))
+                        .filter(id ->
+                                manifest.getFlushedTs() < Math.max(erasure.getTs(), dropTsById.getOrDefault(id, 0L))
+                                        || hasCollection(manifest, id))
                         .toList())
                 .build();
     }

@@ -162,7 +162,13 @@ public final class ControllerState {
         } else if (entry.hasErasureDecisions()) {
             erasures.removeDrainedNodes(topology, placement);
         }
-        erasures.advanceErasures(retention.getGcHorizonTs(), manifests, selectLiveIds(entry), ts, changes);
+        erasures.advanceErasures(
+                retention.getGcHorizonTs(),
+                manifests,
+                selectLiveIds(entry),
+                StoredFormat.tracksIdentity(entry),
+                ts,
+                changes);
         epochs.recordCut(entry, entryTerm != term, cut, changes);
         term = entryTerm;
         latestCut = cut.toBuilder().setManifestVersion(manifests.getVersion()).build();

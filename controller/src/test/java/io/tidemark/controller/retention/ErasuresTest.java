@@ -477,6 +477,29 @@ class ErasuresTest {
     }
 
     @Test
+    void anEarlierPurgeKeepsADropWhoseRowsARunningFlushMayAdd() {
+        startPurge("first");
+        flushPartitions();
+        advanceClock(Duration.ofMinutes(1));
+        SegmentInfo upserts = ControllerFixtures.createSegment(
+                        "a1-upserts", state.getManifest(0).getFlushedTs(), state.getLatestTs())
+                .setMinEndTs(Long.MAX_VALUE)
+                .addCollectionIds(1)
+                .build();
+        advanceClock(Duration.ofMinutes(1));
+        long purgeTs = startPurge("first").getTs();
+        executeCommand(ControllerFixtures.dropCollection(1));
+        // Only the earlier purge becomes due.
+        advanceClock(Duration.ofMinutes(4));
+        // The flush that follows this segment discards the deletes, because their collection is dropped.
+        flushPartitions(upserts);
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+
+        assertThat(listBlockers(purgeTs)).contains("SEGMENTS ");
+    }
+
+    @Test
     void purgeWaitsForTheCachesOfAnotherRoleAlsoWhileTheirNodeIsAbsent() {
         reader.setNode(NodeInfo.newBuilder().setName("broker").addRoles("broker"))
                 .setDirectoryId(1)

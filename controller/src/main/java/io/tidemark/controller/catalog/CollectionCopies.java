@@ -83,6 +83,12 @@ public record CollectionCopies(Catalog catalog) {
                         && CollectionNames.getBaseName(hidden.getName()).equals(renamed.getSourceName()));
     }
 
+    public List<Collection> listCopies() {
+        return Streams.stream(catalog.listCollections())
+                .filter(CollectionCopies::isCopy)
+                .toList();
+    }
+
     /** Returns the live collections that have taken another name. */
     public List<Collection> listRenamedCollections() {
         return Streams.stream(catalog.listCollections())

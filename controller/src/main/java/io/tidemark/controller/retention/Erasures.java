@@ -18,6 +18,7 @@ import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.Topology;
+import io.tidemark.controller.catalog.CollectionCopies;
 import io.tidemark.controller.catalog.Manifests;
 import io.tidemark.controller.proto.Erasure;
 import io.tidemark.controller.proto.ErasureDecisions;
@@ -61,6 +62,9 @@ public final class Erasures {
     /** The plan has the targets of the erasures through this timestamp. */
     private long plannedThroughTs;
 
+    /** The copies of the reindexes that were running at {@link #scheduledTs}. */
+    private List<Long> missedCopyIds;
+
     private long firstTs;
     private long scheduledTs;
     private long erasedThroughTs;
@@ -85,6 +89,7 @@ public final class Erasures {
         completedPurgeTimestamps.addAll(stored.getCompletedPurgeTimestampsList());
         plan = snapshot.getView().getErasurePlan().toBuilder();
         plannedThroughTs = snapshot.getView().getGcHorizonTs();
+        missedCopyIds = stored.getMissedCopyIdsList();
         firstTs = stored.getFirstTs();
         scheduledTs = stored.getScheduledTs();
         erasedThroughTs = stored.getErasedThroughTs();
@@ -259,9 +264,14 @@ public final class Erasures {
     public void applyDecisions(ErasureDecisions decisions, long ts, long gcHorizonTs, List<LogShard> shards) {
         Set<Long> purgeTimestamps = Set.copyOf(decisions.getCompletedPurgeTimestampsList());
         completedPurgeTimestamps.addAll(decisions.getCompletedPurgeTimestampsList());
-        erasedThroughTs = Math.max(erasedThroughTs, decisions.getErasedThroughTs());
-        pending.removeIf(erasure ->
-                erasure.getIsPurge() ? purgeTimestamps.contains(erasure.getTs()) : erasure.getTs() <= erasedThroughTs);
+        pending.removeIf(erasure -> erasure.getIsPurge() && purgeTimestamps.contains(erasure.getTs()));
+        for (Erasure erasure : listScheduled()) {
+            if (erasure.getTs() <= decisions.getErasedThroughTs()) {
+                pending.remove(erasure);
+                long coveredTs = erasure.hasCopyCreatedTs() ? erasure.getCopyCreatedTs() : Long.MAX_VALUE;
+                erasedThroughTs = Math.max(erasedThroughTs, Math.min(erasure.getTs(), coveredTs));
+            }
+        }
         drops.removeIf(drop -> drop.getTs() <= erasedThroughTs);
         if (decisions.getFinalScanPurgeTimestampsCount() > 0) {
             startFinalScans(Set.copyOf(decisions.getFinalScanPurgeTimestampsList()), ts);
@@ -274,6 +284,28 @@ public final class Erasures {
         }
         if (decisions.getStartsScheduledErasure()) {
             startScheduledErasure(ts, shards);
+        }
+    }
+
+    /**
+     * Must follow {@link #applyDecisions}. A copy receives a delete later than its original, so a scheduled erasure during a reindex
+     * covers only what preceded the copy. Another one starts as soon as all of its copies have been published or dropped.
+     */
+    public void trackReindexes(CollectionCopies copies, long ts, List<LogShard> shards) {
+        if (!missedCopyIds.isEmpty()
+                && scheduledTs < ts
+                && missedCopyIds.stream().noneMatch(copies::isHidden)) {
+            startScheduledErasure(ts, shards);
+        }
+        if (scheduledTs == ts) {
+            List<Collection> running = copies.listCopies();
+            missedCopyIds = running.stream().map(Collection::getId).toList();
+            running.stream()
+                    .mapToLong(Collection::getCreatedTs)
+                    .min()
+                    .ifPresent(createdTs -> pending.add(pending.removeLast().toBuilder()
+                            .setCopyCreatedTs(createdTs)
+                            .build()));
         }
     }
 
@@ -498,6 +530,7 @@ public final class Erasures {
                 .addAllDrops(drops)
                 .addAllCacheNodes(cacheNodes)
                 .addAllCompletedPurgeTimestamps(completedPurgeTimestamps)
+                .addAllMissedCopyIds(missedCopyIds)
                 .setFirstTs(firstTs)
                 .setScheduledTs(scheduledTs)
                 .setErasedThroughTs(erasedThroughTs));

@@ -159,6 +159,7 @@ public final class ControllerState {
         }
         if (StoredFormat.tracksIdentity(entry)) {
             erasures.retainCopies(copies::isHidden);
+            erasures.trackReindexes(copies, ts, cutLog.listShards());
         } else if (entry.hasErasureDecisions()) {
             erasures.removeDrainedNodes(topology, placement);
         }

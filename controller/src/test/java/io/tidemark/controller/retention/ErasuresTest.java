@@ -295,6 +295,45 @@ class ErasuresTest {
         assertThat(getPlan().getCleanupTimestampsList()).hasSize(1);
     }
 
+    /** The copy receives a delete later than its original, and an erasure in between misses it there. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anErasureDuringAReindexIsRepeatedAtItsEndAndConfirmsNoLaterDelete(boolean isPublished) {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        advanceClock(Duration.ofHours(11));
+        Command.Builder create = ControllerFixtures.createCollection("first~0123456789abcdef", 1).toBuilder();
+        create.getCreateCollectionBuilder()
+                .setIsReindexed(true)
+                .setTtlMs(Duration.ofHours(1).toMillis());
+        long createdTs = executeCommand(create.build()).getCommandResult().getTs();
+        advanceClock(Duration.ofMinutes(53));
+        advanceClock(Duration.ofMinutes(6));
+        long endTs = executeCommand(
+                        isPublished
+                                ? Command.newBuilder()
+                                        .setPublishCollection(PublishCollection.newBuilder()
+                                                .setCollectionId(3)
+                                                .setName("first")
+                                                .setDropsPredecessor(true)
+                                                .setCopiedThroughTs(state.getLatestTs())
+                                                .setCommitDeadlineTs(Long.MAX_VALUE))
+                                        .build()
+                                : ControllerFixtures.dropCollection(3))
+                .getCommandResult()
+                .getTs();
+        advanceClock(Duration.ofMinutes(5));
+        flushPartitions();
+        advanceClock(Duration.ZERO);
+        assertThat(getStatus().getErasedThroughTs()).isEqualTo(createdTs);
+
+        for (int round = 0; round < 3; round++) {
+            advanceClock(Duration.ofMinutes(11));
+            flushPartitions();
+            advanceClock(Duration.ZERO);
+            assertThat(getStatus().getErasedThroughTs()).isEqualTo(endTs);
+        }
+    }
+
     @Test
     void pinHoldsChangesUntilTheyExceedTheLimit() {
         flushPartitions();

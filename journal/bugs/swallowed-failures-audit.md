@@ -9,10 +9,11 @@
 |---|---|---|---|
 | `UnassignedCacheCleaner` | It discarded its task's failure, and retried every 100 ms. A purge waits for these caches. | It warns, and retries after 2 s. | `UnassignedCacheCleanerTest`, for the delay |
 | `SystemScheduler` | An `Error` of the query timer stayed in a discarded future. Its queries then never timed out. | It stops the node. | `SystemSchedulerTest` |
+| `EventLoop` | It logged an `Error` and went on, with whatever state the task had left. | It stops the node. | `EventLoopTest` |
 | `LogRangeReader` | A failed subscription threw `UncheckedExecutionException`, as `ControllerCalls` once did. | It throws `IOException`. | `LogRangeReaderTest` |
 | A proposal of a cut, the comparison of the store with the controllers, the indexer's probe, the listing of checkpoints, the disk reserve, the check of the lock file | A persistent failure was logged at debug level only. | Each warns at most once a minute. | None |
 
-**Cost.** A change of the controllers' leader can log one more warning.
+**Cost.** A change of the controllers' leader can log one more warning. An `Error` on those threads now costs a restart.
 
 ## Left as they are
 
@@ -25,7 +26,6 @@
 | Waits for a client's socket | `ConnectionMonitor` closes a stalled connection. |
 | `ShardEraser`'s padding, `ConfigurationChanger.stepDown` | The next check repeats a failed attempt. |
 | `UptimeClock` | Without its file a cursor can outlive its TTL by an outage, which is a known issue. |
-| `EventLoop` logs an `Error` and goes on | It is not silent, but a node that it has left inconsistent keeps running. |
 | `SnapshotInstaller` waits for the reload without a timeout | Not examined further. |
 | The timers of `RenewedPin` and `ProgressReporter` end at an unexpected exception | The command then fails when its snapshot expires, or prints no progress. |
 | `PendingQuery` waits without a timeout | Its scatter ends every query at its deadline, also after an exception in the dispatch, which the scatter's executor catches and logs. Only the encoding of a batch precedes the scatter. |

@@ -48,8 +48,11 @@ public final class EventLoop implements AutoCloseable {
     private void runTask(Runnable task) {
         try {
             task.run();
-        } catch (RuntimeException | Error e) {
+        } catch (RuntimeException e) {
             LOG.error("A task failed on thread {}", name, e);
+        } catch (Error e) {
+            // That handler stops a node. The executor would keep the error in a future that nobody reads.
+            Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
         }
     }
 

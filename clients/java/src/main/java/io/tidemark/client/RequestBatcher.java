@@ -48,10 +48,17 @@ final class RequestBatcher {
     @SuppressWarnings("ArrayRecordComponent") // The body is sent once and never compared.
     private record Item(String path, byte[] body, CompletableFuture<Response> response) {}
 
+    private static final class OpenBatch {
+        final List<Item> items = new ArrayList<>();
+
+        /** A running sum, because every call of the client waits for the lock that guards it. */
+        int bodyBytes;
+    }
+
     private final Sender sender;
 
     /** By timeout, so that the batch's deadline is that of each of its calls. */
-    private final Map<Integer, List<Item>> openBatches = new HashMap<>();
+    private final Map<Integer, OpenBatch> openBatches = new HashMap<>();
 
     RequestBatcher(Sender sender) {
         this.sender = sender;
@@ -85,31 +92,26 @@ final class RequestBatcher {
     }
 
     private synchronized void addItem(Item item, int timeoutMs, long delayNanos) {
-        List<Item> items = openBatches.get(timeoutMs);
-        if (items == null
-                || items.size() == MAX_CALL_COUNT
-                || countBytes(items) + item.body().length > MAX_BATCH_BYTES) {
-            List<Item> newItems = new ArrayList<>();
-            openBatches.put(timeoutMs, newItems);
+        OpenBatch batch = openBatches.get(timeoutMs);
+        if (batch == null
+                || batch.items.size() == MAX_CALL_COUNT
+                || batch.bodyBytes + item.body().length > MAX_BATCH_BYTES) {
+            OpenBatch newBatch = new OpenBatch();
+            openBatches.put(timeoutMs, newBatch);
             Thread.startVirtualThread(() -> {
                 LockSupport.parkNanos(delayNanos);
-                closeBatch(newItems, timeoutMs);
-                sendBatch(newItems, timeoutMs);
+                closeBatch(newBatch, timeoutMs);
+                sendBatch(newBatch.items, timeoutMs);
             });
-            items = newItems;
+            batch = newBatch;
         }
-        items.add(item);
+        batch.items.add(item);
+        batch.bodyBytes += item.body().length;
     }
 
-    private static int countBytes(List<Item> items) {
-        return items.stream().mapToInt(item -> item.body().length).sum();
-    }
-
-    @SuppressWarnings("ReferenceEquality") // A full batch has already been replaced by a newer one.
-    private synchronized void closeBatch(List<Item> items, int timeoutMs) {
-        if (openBatches.get(timeoutMs) == items) {
-            openBatches.remove(timeoutMs);
-        }
+    /** A full batch has already been replaced by a newer one. */
+    private synchronized void closeBatch(OpenBatch batch, int timeoutMs) {
+        openBatches.remove(timeoutMs, batch);
     }
 
     private void sendBatch(List<Item> items, int timeoutMs) {

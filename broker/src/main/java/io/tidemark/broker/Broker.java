@@ -77,9 +77,9 @@ public final class Broker implements AutoCloseable {
     private final BrokerMetrics metrics;
     private final Authenticator authenticator;
     private final HttpServer server;
-    /** A read of the key file can block, so each of the two tasks has a thread. */
+    /** A read of the key file can block, so each task has a thread. */
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
-            2, Thread.ofPlatform().name("broker-refresh-", 0).daemon().factory());
+            3, Thread.ofPlatform().name("broker-refresh-", 0).daemon().factory());
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task catches its failures, and close() ends it.
     private Broker(
@@ -168,6 +168,7 @@ public final class Broker implements AutoCloseable {
         authenticator = new Authenticator(credentials == null ? null : credentials.getApiKeyPath());
         PeriodicTasks.scheduleTask(scheduler, 0, REFRESH_INTERVAL_MS, authenticator::reloadKeys);
         PeriodicTasks.scheduleTask(scheduler, 0, REFRESH_INTERVAL_MS, this::refreshState);
+        PeriodicTasks.scheduleTask(scheduler, 0, AdmissionController.CPU_SAMPLE_INTERVAL_MS, admission::sampleCpu);
         RequestClassPreloader.exerciseCodecs();
         awaitReadiness(readiness);
         tree.setAcceptingBatches(true);

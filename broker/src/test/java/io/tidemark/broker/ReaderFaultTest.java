@@ -135,6 +135,20 @@ class ReaderFaultTest extends BrokerFixture {
     }
 
     @Test
+    void refusalNamesAnOutageThatEndedJustBeforeTheRead() throws IOException, InterruptedException {
+        replaceReaders(List.of(LOW_PARTITIONS, HIGH_PARTITIONS));
+        keywordReaders.forEach(
+                reader -> reader.interceptor = (request, response) -> createFailure(ErrorCode.OVERLOADED));
+        vectorReaders.getLast().stopServer();
+        AWAIT.until(() -> sendSearch(Map.of("timeout_ms", 50)).raw().body().contains("partition 4 (vector lane)"));
+        vectorReaders.getLast().restartServer();
+        sendSearch(Map.of("timeout_ms", 30_000)).requireError(429, "overloaded");
+
+        assertThat(sendSearch(Map.of("timeout_ms", 30_000)).requireError(429, "overloaded"))
+                .contains("before this read, no replica served partition 4 (vector lane)");
+    }
+
+    @Test
     void passesOnOverloadWhenEveryReplicaRefuses() {
         BiFunction<FakeReader.Query, ReaderResponse, ReaderResponse> refusal =
                 (request, response) -> createFailure(ErrorCode.OVERLOADED);

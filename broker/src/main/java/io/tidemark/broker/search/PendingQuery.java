@@ -3,6 +3,7 @@ package io.tidemark.broker.search;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.ReaderLoad;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.batch.BatchScope;
@@ -25,12 +26,14 @@ final class PendingQuery {
     private final ReaderRequest request;
     private final CompletableFuture<List<ReaderResponse>> parts;
     private final long startNanos = System.nanoTime();
+    private final ReaderLoad earlierLoad;
     private volatile long arrivalNanos;
 
     PendingQuery(SnapshotRead read, BatchScope scope, ReaderRequest request) {
         this.read = read;
         this.scope = scope;
         this.request = request;
+        earlierLoad = read.getPermit().getLoad();
         parts = submitQuery(request);
     }
 
@@ -51,6 +54,7 @@ final class PendingQuery {
     /** Blocks for the merged result of all partitions, at most until the read's deadline, and throws its failure. */
     ReaderResponse awaitResult() {
         ReaderResponse result = mergeParts(parts.join());
+        read.getPermit().recordLoad(result.getLoad(), earlierLoad);
         read.getStageListener().recordDuration(getStage(), arrivalNanos - startNanos);
         if (hasFailed(result, ErrorCode.PAYLOAD_TOO_LARGE)) {
             result = awaitLargeResult();

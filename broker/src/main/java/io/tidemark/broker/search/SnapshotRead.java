@@ -103,6 +103,10 @@ final class SnapshotRead implements AutoCloseable {
         return context.stages;
     }
 
+    Permit getPermit() {
+        return permit;
+    }
+
     RoundCounters getCounters() {
         return context.counters;
     }
@@ -121,8 +125,10 @@ final class SnapshotRead implements AutoCloseable {
 
     PendingQuery startQuery(Lane lane, BitSet queriedPartitions, ReaderRequest.Builder request) {
         sizeLimit.restoreLimit();
-        PendingQuery query =
-                new PendingQuery(this, createScope(lane, queriedPartitions), ResponseSizeLimit.applyLimit(request));
+        PendingQuery query = new PendingQuery(
+                this,
+                createScope(lane, queriedPartitions),
+                ResponseSizeLimit.applyLimit(request.setDemand(permit.getDemand())));
         startedQueries.add(query);
         return query;
     }

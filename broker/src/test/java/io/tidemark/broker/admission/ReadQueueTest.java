@@ -4,6 +4,7 @@ import static io.tidemark.broker.admission.ReadQueueSimulation.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.math.Quantiles;
+import io.tidemark.api.proto.ReaderLoad;
 import io.tidemark.broker.admission.ReadQueue.WriteDecision;
 import io.tidemark.broker.admission.ReadQueueSimulation.Outcome;
 import io.tidemark.broker.admission.ReadQueueSimulation.SimulatedServer;
@@ -51,6 +52,27 @@ class ReadQueueTest {
         List<Outcome> outcomes = addLoad(CAPACITY * 7 / 10, 0, 5_000);
         simulation.runEvents();
         assertThat(listAnswers(outcomes, 0).size()).isEqualTo(outcomes.size());
+    }
+
+    /** The pause's earlier reads cannot start in half of their timeout. */
+    @Test
+    void readsThatTimeOutInAPauseRefuseNoOtherReadOrWrite() {
+        simulation.scheduleEvent(3_000 * MS, () -> server.busyUntilNanos = 3_700 * MS);
+        simulation.scheduleEvent(
+                3_750 * MS, () -> assertThat(queue.offerWrite(1, 3_750 * MS)).isEqualTo(WriteDecision.UNLIMITED));
+        List<Outcome> outcomes = addLoad(CAPACITY / 4, 0, 6_000);
+        simulation.runEvents();
+        assertThat(outcomes).anyMatch(outcome -> !outcome.isAnswered());
+        assertThat(outcomes).filteredOn(outcome -> outcome.arrivalMs() > 3_400).allMatch(Outcome::isAnswered);
+    }
+
+    @Test
+    void aBurstSoonAfterAnOverloadIsNotRefused() {
+        addLoad(3 * CAPACITY, 0, 3_000);
+        addLoad(CAPACITY / 2, 3_000, 5_000);
+        List<Outcome> burst = simulation.addBurst(queue, server, CAPACITY / 4, 3_500);
+        simulation.runEvents();
+        assertThat(countRefusals(burst)).isZero();
     }
 
     @Test
@@ -286,9 +308,9 @@ class ReadQueueTest {
         assertThat(others).filteredOn(ReadTicket::isWaiting).hasSize(15 - ReadQueue.MIN_SHARED_LIMIT / 33);
         for (ReadTicket ticket : others) {
             assertThat(ticket.state).isEqualTo(ReadTicket.State.RUNNING);
-            queue.finishRead(ticket, 0);
+            queue.finishRead(ticket, ReaderLoad.getDefaultInstance(), 0);
         }
-        blocked.forEach(ticket -> queue.finishRead(ticket, 0));
+        blocked.forEach(ticket -> queue.finishRead(ticket, ReaderLoad.getDefaultInstance(), 0));
     }
 
     private List<ReadTicket> offerReads(long collectionId, int readCount) {

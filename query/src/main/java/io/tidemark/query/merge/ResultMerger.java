@@ -4,7 +4,9 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.CorrectionLimits;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.Demand;
 import io.tidemark.api.proto.Hits;
+import io.tidemark.api.proto.ReaderLoad;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocuments;
@@ -38,12 +40,38 @@ public final class ResultMerger {
             }
             addFieldTypes(part, merged);
         }
+        averageLoads(parts, merged);
         try {
             addKindResults(parts, merged);
         } catch (TidemarkException refusal) {
             return createFailure(refusal);
         }
         return merged.build();
+    }
+
+    private static void averageLoads(List<ReaderResponse> parts, ReaderResponse.Builder merged) {
+        int readerCount = 0;
+        float queueSeconds = 0;
+        float batchSeconds = 0;
+        float classFactor = 0;
+        float sharedFactor = 0;
+        for (ReaderResponse part : parts) {
+            ReaderLoad load = part.getLoad();
+            readerCount += load.getReaderCount();
+            queueSeconds += load.getReaderCount() * load.getQueueSeconds();
+            batchSeconds += load.getReaderCount() * load.getBatchSeconds();
+            classFactor += load.getReaderCount() * load.getDemand().getClassFactor();
+            sharedFactor += load.getReaderCount() * load.getDemand().getSharedFactor();
+        }
+        if (readerCount > 0) {
+            merged.getLoadBuilder()
+                    .setReaderCount(readerCount)
+                    .setQueueSeconds(queueSeconds / readerCount)
+                    .setBatchSeconds(batchSeconds / readerCount)
+                    .setDemand(Demand.newBuilder()
+                            .setClassFactor(classFactor / readerCount)
+                            .setSharedFactor(sharedFactor / readerCount));
+        }
     }
 
     private static void addKindResults(List<ReaderResponse> parts, ReaderResponse.Builder merged) {

@@ -5,6 +5,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -14,6 +15,9 @@ import java.util.stream.Collectors;
 /** Names the partition that a refused read has waited for. */
 public record OutageDiagnosis(ReaderPool pool) {
     private static final int MAX_NAMED_OUTAGE_COUNT = 3;
+
+    /** After an outage, its reads are still in the queues, and a new replica is cold. */
+    private static final Duration RECOVERY_DURATION = Duration.ofSeconds(5);
 
     /** Returns the partition with the fewest serving replicas, because that is the one to repair. */
     public PartitionReplicas findWeakestPartition(BatchScope scope, long nowNanos) {
@@ -57,7 +61,7 @@ public record OutageDiagnosis(ReaderPool pool) {
     }
 
     /**
-     * Adds the partitions that had an outage during a read to its refusal. The step that runs out of time is often a later
+     * Adds the partitions that had an outage during a read, or else shortly before it, to its refusal. The step that runs out of time is often a later
      * one, on healthy readers.
      */
     public TidemarkException addOutages(TidemarkException refusal, BitSet partitions, Deadline deadline) {
@@ -66,25 +70,31 @@ public record OutageDiagnosis(ReaderPool pool) {
                 && refusal.getCode() != ErrorCode.UNAVAILABLE) {
             return refusal;
         }
-        String names = listOutages(partitions, deadline).stream()
+        String period = "During this read";
+        List<PartitionReplicas> outages = listOutages(partitions, deadline.arrivalNanos());
+        if (outages.isEmpty()) {
+            period = "Within " + RECOVERY_DURATION.toSeconds() + " s before this read";
+            outages = listOutages(partitions, deadline.arrivalNanos() - RECOVERY_DURATION.toNanos());
+        }
+        String names = outages.stream()
                 .limit(MAX_NAMED_OUTAGE_COUNT)
                 .map(PartitionReplicas::toString)
                 .collect(Collectors.joining(", "));
         return names.isEmpty()
                 ? refusal
                 : new TidemarkException(
-                        refusal.getCode(), refusal.getMessage() + ". During this read, no replica served " + names);
+                        refusal.getCode(), refusal.getMessage() + ". " + period + ", no replica served " + names);
     }
 
-    /** Returns the replica sets of {@code partitions} that had an outage since the read arrived. */
-    public List<PartitionReplicas> listOutages(BitSet partitions, Deadline deadline) {
+    /** Returns the replica sets of {@code partitions} that had an outage after {@code startNanos}. */
+    private List<PartitionReplicas> listOutages(BitSet partitions, long startNanos) {
         List<PartitionReplicas> outages = new ArrayList<>();
         for (int partition = partitions.nextSetBit(0);
                 partition >= 0;
                 partition = partitions.nextSetBit(partition + 1)) {
             for (Lane lane : ReaderPool.LANES) {
                 PartitionReplicas replicas = pool.getReplicas(lane, partition);
-                if (replicas.hadOutageSince(deadline.arrivalNanos())) {
+                if (replicas.hadOutageSince(startNanos)) {
                     outages.add(replicas);
                 }
             }

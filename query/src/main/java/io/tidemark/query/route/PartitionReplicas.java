@@ -23,7 +23,7 @@ public final class PartitionReplicas {
     private final int partition;
     private final TimestampWaiters waiters = new TimestampWaiters();
     private volatile List<List<ReplicaWeights.Share<ReaderPeer>>> sharesByRotation = List.of(List.of());
-    private volatile long lastOutageNanos = System.nanoTime();
+    private volatile long lastOutageNanos = System.nanoTime() - Long.MAX_VALUE / 2;
     private volatile List<ReaderPeer> readers = List.of();
 
     PartitionReplicas(Lane lane, int partition) {

@@ -2,6 +2,8 @@ package io.tidemark.reader.rpc;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.Demand;
+import io.tidemark.api.proto.ReaderLoad;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.Deadline;
@@ -14,6 +16,10 @@ public final class Call {
     private final ReaderRequest request;
     private final Deadline deadline;
     private final ResponseSink sink;
+    private final ReaderLoad.Builder load = ReaderLoad.newBuilder();
+    private long enqueueNanos;
+    private long startNanos;
+    private int batchSize;
     private boolean isComplete;
 
     public Call(BatchScope scope, ReaderRequest request, Deadline deadline, ResponseSink sink) {
@@ -37,6 +43,17 @@ public final class Call {
 
     public ResponseSink getSink() {
         return sink;
+    }
+
+    public void recordEnqueue(long nowNanos) {
+        enqueueNanos = nowNanos;
+    }
+
+    /** The response then carries a {@link ReaderLoad}. */
+    public void recordStart(int batchSize, Demand demand, long nowNanos) {
+        this.batchSize = batchSize;
+        startNanos = nowNanos;
+        load.setQueueSeconds((nowNanos - enqueueNanos) / 1e9f).setDemand(demand);
     }
 
     public boolean isExpired(long nowNanos) {
@@ -72,8 +89,16 @@ public final class Call {
     public void complete(ReaderResponse response) {
         if (!isComplete) {
             isComplete = true;
-            sink.addResponse(response);
+            sink.addResponse(
+                    batchSize == 0
+                            ? response
+                            : response.toBuilder().setLoad(measureLoad()).build());
         }
+    }
+
+    private ReaderLoad.Builder measureLoad() {
+        return load.setReaderCount(1)
+                .setBatchSeconds((System.nanoTime() - startNanos) / 1e9f * (batchSize - 1) / batchSize);
     }
 
     /** Sends the failure immediately, so that the broker can use another replica. */

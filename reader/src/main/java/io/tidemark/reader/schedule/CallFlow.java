@@ -1,6 +1,7 @@
 package io.tidemark.reader.schedule;
 
 import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.query.DemandMean;
 import io.tidemark.query.batch.QueryCost;
 import io.tidemark.reader.rpc.Call;
 import java.time.Duration;
@@ -42,6 +43,7 @@ final class CallFlow {
 
     final Key key;
     final Deque<Entry> entries = new ArrayDeque<>(2);
+    final DemandMean demand;
     long heapBytes;
     int runningThreadCount;
 
@@ -60,6 +62,7 @@ final class CallFlow {
 
     CallFlow(Key key, long nowNanos) {
         this.key = key;
+        demand = new DemandMean(nowNanos);
         nextScanNanos = nowNanos;
         meanCallNanos = key.isExpensive ? LONG_CALL_NANOS : INITIAL_CALL_NANOS;
     }

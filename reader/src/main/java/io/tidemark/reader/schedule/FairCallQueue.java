@@ -1,5 +1,7 @@
 package io.tidemark.reader.schedule;
 
+import io.tidemark.api.proto.Demand;
+import io.tidemark.query.DemandMean;
 import io.tidemark.reader.rpc.Call;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,6 +64,7 @@ final class FairCallQueue {
                     .thenComparingLong(flow -> flow.sequenceNumber));
 
     private final List<CallBatch> runningBatches = new ArrayList<>();
+    private final DemandMean sharedDemand = new DemandMean(System.nanoTime());
     private double cpuPressure = 1;
     private int runningThreadCount;
     private long queuedWorkNanos;
@@ -98,6 +101,10 @@ final class FairCallQueue {
             retireIdleFlow(flow);
             return false;
         }
+        Demand demand = call.getRequest().getDemand();
+        flow.demand.recordCall(demand.getClassFactor(), nowNanos);
+        sharedDemand.recordCall(demand.getSharedFactor(), nowNanos);
+        call.recordEnqueue(nowNanos);
         boolean wasIdle = flow.isIdle();
         CallFlow.Entry entry = new CallFlow.Entry(call, nowNanos, heapBytes, flow.estimateNanos(1));
         flow.heapBytes += heapBytes;
@@ -226,6 +233,11 @@ final class FairCallQueue {
         virtualNanos = Math.max(virtualNanos, readyFlows.getFirst().virtualNanos);
         List<Call> expiringCalls = new ArrayList<>(0);
         List<Call> calls = takeCalls(flow, expiringCalls, nowNanos);
+        Demand demand = Demand.newBuilder()
+                .setClassFactor(flow.demand.getFactor())
+                .setSharedFactor(sharedDemand.getFactor())
+                .build();
+        calls.forEach(call -> call.recordStart(calls.size(), demand, nowNanos));
         int threadCount = flow.key.kind() == CallFlow.Kind.VECTOR_SEARCH
                 ? Math.clamp(
                         Math.ceilDiv(

@@ -3,9 +3,10 @@
 import json
 import threading
 import unittest
+import unittest.mock
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from tidemark import Client
+from tidemark import Client, TidemarkError
 
 
 class ProxyHandler(BaseHTTPRequestHandler):
@@ -21,6 +22,12 @@ class ProxyHandler(BaseHTTPRequestHandler):
 
     def do_DELETE(self):
         self.send_refusal(404, "collection_not_found")
+
+    def do_GET(self):
+        self.send_response_only(503)
+        self.send_header("Retry-After", "3600")
+        self.send_header("Content-Length", "0")
+        self.end_headers()
 
     def send_refusal(self, status, code):
         self.send_body(status, {"error": {"code": code, "message": "latest timestamp 1", "retryable": False}})
@@ -47,6 +54,12 @@ class ProxyTest(unittest.TestCase):
     def test_skips_interim_responses(self):
         self.server.interim_statuses = [102, 100, 103, 103]
         self.assertEqual([self.client.write("c"), self.client.write("c")], [1, 2])
+
+    def test_ignores_retry_after_of_proxy(self):
+        client = self.enterContext(Client(f"http://127.0.0.1:{self.server.server_port}", max_attempt_count=2))
+        with unittest.mock.patch("time.sleep") as sleep, self.assertRaises(TidemarkError):
+            client.get_collection("c")
+        self.assertLess(sleep.call_args.args[0], 3)
 
     def test_drop_is_not_repeated(self):
         self.client.delete_collection("c")

@@ -60,6 +60,8 @@ class Transport:
                 is_transient = error.retryable or error.code == "commit_unknown"
                 if attempt == self._max_attempt_count or not is_transient or not is_safe:
                     raise
+                if error.code == NO_RESPONSE:  # A proxy's Retry-After says nothing about the other brokers.
+                    response = None
             backoff_seconds = min(_MAX_BACKOFF_SECONDS, _INITIAL_BACKOFF_SECONDS * 2 ** min(attempt, 16))
             time.sleep(max(backoff_seconds * random.uniform(0.5, 1), response.retry_after_seconds if response else 0))
         raise AssertionError("the loop ends at max_attempt_count")

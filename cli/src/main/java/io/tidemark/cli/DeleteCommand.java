@@ -4,6 +4,7 @@ import io.tidemark.api.Limits;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.ConditionalDelete;
+import io.tidemark.client.Filter;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.Hit;
 import io.tidemark.client.MatchMode;
@@ -14,8 +15,13 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -95,6 +101,8 @@ public final class DeleteCommand implements Callable<Integer> {
             long previousDeletedCount = deletedCount;
             try {
                 boolean isFirstPage = true;
+                Set<String> lastIds = Set.of();
+                List<Hit> lastHits = new ArrayList<>();
                 for (SearchResponse page : client.searchPages(collection, search.withMinTs(latestTs))) {
                     // An identity never returns, so this covers the page, and a cursor keeps its collection.
                     if (isFirstPage && client.getCollection(collection).identityTs() != identityTs) {
@@ -102,10 +110,18 @@ public final class DeleteCommand implements Callable<Integer> {
                                 + deletedCount + " deletes, and the new one is unchanged; check --filter against it,"
                                 + " and run the command again");
                     }
-                    isFirstPage = false;
                     checkUnknownFields(page);
-                    deleteHits(client, page.hits());
+                    if (isFirstPage && page.nextCursor() != null) {
+                        lastIds = findDocumentForEachField(client, search);
+                    }
+                    isFirstPage = false;
+                    List<Hit> hits = new ArrayList<>();
+                    for (Hit hit : page.hits()) {
+                        (lastIds.contains(hit.id()) ? lastHits : hits).add(hit);
+                    }
+                    deleteHits(client, hits);
                 }
+                deleteHits(client, lastHits);
                 return;
             } catch (TidemarkClientException failure) {
                 if (!failure.getCode().equals("cursor_expired") || deletedCount == previousDeletedCount) {
@@ -121,6 +137,30 @@ public final class DeleteCommand implements Callable<Integer> {
                 keptCount = 0;
             }
         }
+    }
+
+    /** These are deleted last. A repetition of an interrupted run would otherwise take their fields for misspelled ones. */
+    private Set<String> findDocumentForEachField(TidemarkClient client, SearchRequest search) {
+        return streamFields(Objects.requireNonNull(search.filter()))
+                .distinct()
+                .map(field -> search.withFilter(new Filter.Exists(field, true))
+                        .withMinTs(latestTs)
+                        .withLimit(1))
+                .flatMap(request -> client.search(collection, request).hits().stream())
+                .map(Hit::id)
+                .collect(Collectors.toSet());
+    }
+
+    private static Stream<String> streamFields(Filter filter) {
+        return switch (filter) {
+            case Filter.Equal equal -> Stream.of(equal.field());
+            case Filter.In in -> Stream.of(in.field());
+            case Filter.Range range -> Stream.of(range.field());
+            case Filter.Exists exists -> Stream.of(exists.field());
+            case Filter.And and -> and.and().stream().flatMap(DeleteCommand::streamFields);
+            case Filter.Or or -> or.or().stream().flatMap(DeleteCommand::streamFields);
+            case Filter.Not not -> streamFields(not.not());
+        };
     }
 
     /** Under {@code not} or {@code "exists": false}, a misspelled field matches every document. */

@@ -60,6 +60,9 @@ class CommandIdentityTest {
         if (body.contains("\"cursor\":\"next\"")) {
             return EXPIRY;
         }
+        if (body.contains("\"exists\":true")) {
+            return "{\"snapshot_ts\": 9, \"hits\": [{\"id\": \"other\", \"commit_ts\": 1, \"score\": 0}]}";
+        }
         if (path.endsWith("/write") && body.contains("\"id\":\"a\"")) {
             writeCount.incrementAndGet();
         }

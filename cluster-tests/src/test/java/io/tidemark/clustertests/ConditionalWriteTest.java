@@ -191,6 +191,36 @@ class ConditionalWriteTest {
         assertThat(plain.errors()).contains("no document has the attribute 'staus'");
     }
 
+    @Test
+    void deleteByFilterRemovesTheLastDocumentWithAFieldInItsLastRequest() {
+        client.createCollection("continued");
+        List<Document> documents = IntStream.range(0, 1_500)
+                .mapToObj(index -> new Document(
+                        "t-%04d".formatted(index), "", index == 0 ? Map.of("spam", true) : Map.of("status", "closed")))
+                .toList();
+        long writeTs = client.write("continued", WriteRequest.ofUpserts(documents));
+        String filter = "{\"or\": [{\"field\": \"status\", \"eq\": \"closed\"}, {\"field\": \"spam\", \"eq\": true}]}";
+
+        assertThat(CommandResult.runCommand(
+                                cluster.getBrokers().getFirst(),
+                                "delete",
+                                "--collection=continued",
+                                "--filter=" + filter)
+                        .requireSuccess())
+                .startsWith("Deleted 1500 documents");
+
+        long endTs = client.getCollection("continued").snapshotTs();
+        List<String> lastIds = List.of();
+        for (long afterTs = writeTs; afterTs < endTs; ) {
+            ChangesResponse page = client.getChanges("continued", afterTs, 100);
+            lastIds = page.changes().isEmpty()
+                    ? lastIds
+                    : page.changes().getLast().deletes();
+            afterTs = page.throughTs();
+        }
+        assertThat(lastIds).contains("t-0000");
+    }
+
     private static void forwardRequest(HttpExchange exchange, byte[] body) throws IOException {
         HttpRequest request = HttpRequest.newBuilder(
                         cluster.getBrokers().getFirst().resolve(exchange.getRequestURI()))

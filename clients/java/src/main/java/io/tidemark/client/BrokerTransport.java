@@ -114,7 +114,8 @@ final class BrokerTransport implements AutoCloseable {
                 if (attempt == maxAttemptCount || !isTransient || !isSafe) {
                     throw failure;
                 }
-                waitBeforeRetry(attempt, retryAfterMs, failure);
+                // A proxy's Retry-After says nothing about the other brokers.
+                waitBeforeRetry(attempt, failure.getCode().equals(ApiError.NO_RESPONSE) ? 0 : retryAfterMs, failure);
             }
         }
     }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ProxyTest {
     private final List<HttpServer> servers = new ArrayList<>();
@@ -67,6 +68,20 @@ class ProxyTest {
         }
 
         assertThat(proxiedCount).hasValueLessThan(10);
+    }
+
+    @Test
+    @Timeout(20)
+    void ignoresTheRetryAfterOfAProxy() throws IOException {
+        URI proxy = startServer(exchange -> {
+            exchange.getResponseHeaders().add("Retry-After", "3600");
+            sendBody(exchange, 503, "maintenance");
+        });
+        URI broker = startServer(exchange -> sendBody(exchange, 200, "{\"changes\": [], \"through_ts\": 7}"));
+
+        try (TidemarkClient client = new TidemarkClient(List.of(proxy, broker))) {
+            assertThat(client.getChanges("c", 1, 1).throughTs()).isEqualTo(7);
+        }
     }
 
     private URI startServer(HttpHandler handler) throws IOException {

@@ -130,12 +130,20 @@ public final class RpcNamespace implements ClientInterceptor {
         });
     }
 
-    private void reportRefusal(String peer, Status status) {
+    /** Returns true if a running node of another cluster or release has sent {@code status}. */
+    public static boolean isRefusal(Status status) {
         String description = status.getDescription();
-        if (description != null
-                && (description.startsWith(REFUSAL_PREFIX) || description.contains(RELEASE_REFUSAL_TEXT))
-                && warningRate.tryAcquire()) {
-            LOG.warn("A call {} was refused. {}. This process runs release {}", peer, description, Release.VERSION);
+        return description != null
+                && (description.startsWith(REFUSAL_PREFIX) || description.contains(RELEASE_REFUSAL_TEXT));
+    }
+
+    private void reportRefusal(String peer, Status status) {
+        if (isRefusal(status) && warningRate.tryAcquire()) {
+            LOG.warn(
+                    "A call {} was refused. {}. This process runs release {}",
+                    peer,
+                    status.getDescription(),
+                    Release.VERSION);
         }
     }
 }

@@ -7,6 +7,7 @@ import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMember;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.node.NodeContext;
+import io.tidemark.node.RpcNamespace;
 import io.tidemark.raft.proto.MemberStatus;
 import io.tidemark.raft.proto.MemberStatusRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
@@ -197,6 +198,13 @@ final class PeerPoller implements Runnable {
         return failure;
     }
 
+    static String describeFailure(StatusRuntimeException exception) {
+        String advice = RpcNamespace.isRefusal(exception.getStatus())
+                ? "That node is running: check the release, --data-directory and --controllers of both nodes"
+                : "If that node is gone for good, run `tidemark exclude-member` and then `tidemark replace-member`";
+        return "replies (" + exception.getMessage() + "). " + advice;
+    }
+
     private @Nullable String requestStatus(String address, GroupMembership polled) {
         MemberStatus status;
         try {
@@ -209,8 +217,7 @@ final class PeerPoller implements Runnable {
                             .build());
         } catch (StatusRuntimeException exception) {
             guard.recordFailedRequest(address);
-            return "replies (" + exception.getMessage() + "). If that node is gone for good, run"
-                    + " `tidemark exclude-member` and then `tidemark replace-member`";
+            return describeFailure(exception);
         }
         if (status.getMembership().getVersion() > polled.getVersion()) {
             membership.adoptIfNewer(status.getMembership());

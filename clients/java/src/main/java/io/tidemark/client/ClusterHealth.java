@@ -50,7 +50,9 @@ public final class ClusterHealth implements AutoCloseable {
         List<String> problems = new ArrayList<>();
         for (JsonNode node : status.required("nodes")) {
             String name = node.required("name").stringValue();
-            if (node.required("draining").booleanValue()) {
+            // A drain moves partitions, and leaves a node in its Raft groups.
+            if (node.required("draining").booleanValue()
+                    && !(node.required("alive").booleanValue() && hasRole(node, RAFT_ROLES))) {
                 continue;
             }
             if (!node.required("alive").booleanValue()) {

@@ -48,6 +48,15 @@ final class ClusterHealthTest {
     }
 
     @Test
+    void reportsTheLowDiskOfADrainedNodeOnlyIfItIsARaftMember() {
+        String status = HEALTHY_STATUS
+                .replace("\"draining\": false", "\"draining\": true")
+                .replace("{\"node\": \"indexer\",", "{\"node\": \"reader\", \"kind\": \"data\",");
+        assertThat(listProblems(status)).isEmpty();
+        assertThat(listProblems(status.replace("low\": false", "low\": true"))).containsExactly("log has a low disk");
+    }
+
+    @Test
     void reportsLowControllerMemory() {
         String status = "{\"controller_memory_low\": %b," + HEALTHY_STATUS.substring(1);
         assertThat(listProblems(status.formatted(true)))

@@ -96,7 +96,7 @@ class ErasureTest {
 
     @Test
     void scheduledErasureKeepsOnlyWhatAPinHolds() throws IOException {
-        startCluster("flush_interval=1h", "max_erasure_delay=10s");
+        startCluster("flush_interval=1h", "max_erasure_delay=26s");
         client.setIndexingPaused(true);
         ErasureMarker unpinned = writeMarker("tickets", "unpinned");
         ErasureMarker pinned = writeMarker("tickets", "pinned");

@@ -1,5 +1,6 @@
 package io.tidemark.node;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
@@ -59,6 +60,12 @@ public record Settings(
     public static final Duration MAX_DENSE_COPY_HOLD = Duration.ofHours(1).plus(STORE_COPY_MARGIN);
     /** For the rest of the hold, it keeps one checkpoint of each such interval, with its segments. */
     public static final Duration SPARSE_COPY_HOLD_INTERVAL = Duration.ofMinutes(15);
+
+    /** A replaced object stays for this long, or for {@code snapshot_retention} if that is shorter, also without a copy hold. */
+    private static final Duration REPLACED_OBJECT_LIFETIME = Duration.ofMinutes(1);
+
+    /** The schedule, flushes, merges and deletions of an erasure with little data. */
+    private static final Duration MIN_ERASURE_WORK_DURATION = Duration.ofSeconds(20);
 
     private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,8})(ms|s|m|h)");
     private static final Map<String, ChronoUnit> UNITS =
@@ -169,7 +176,15 @@ public record Settings(
     /** The sparse hold may take half of the time that {@code max_erasure_delay} leaves for an erasure's schedule and merges. */
     private Duration computeMaxErasureWait() {
         Duration denseWait = Collections.max(List.of(logRetention, snapshotRetention.plus(computeDenseCopyHold())));
-        return denseWait.plus(maxErasureDelay.minus(denseWait).dividedBy(2));
+        return Comparators.min(
+                denseWait.plus(maxErasureDelay.minus(denseWait).dividedBy(2)),
+                maxErasureDelay.minus(computeErasureMargin(snapshotRetention, computeDenseCopyHold())));
+    }
+
+    /** The schedule reserves only half of this margin for the steps of a fixed duration, so those count twice. */
+    private static Duration computeErasureMargin(Duration snapshotRetention, Duration copyHold) {
+        Duration fixedSteps = Comparators.min(REPLACED_OBJECT_LIFETIME, Comparators.max(snapshotRetention, copyHold));
+        return MIN_ERASURE_WORK_DURATION.plus(fixedSteps.multipliedBy(2));
     }
 
     /** A default that is too short is added to the longer retention, so that long retentions need no further setting. */
@@ -180,22 +195,21 @@ public record Settings(
         Duration retention = getDuration(values, longestKey);
         Duration hold = computeDenseCopyHold(getDuration(values, "log_retention"));
         Duration storeWait = getDuration(values, "snapshot_retention").plus(hold);
-        boolean exceedsRetentions = delay.compareTo(retention) > 0;
-        if (exceedsRetentions && delay.compareTo(storeWait) > 0) {
+        Duration margin = computeErasureMargin(getDuration(values, "snapshot_retention"), hold);
+        Duration minDelay = Comparators.max(retention, storeWait).plus(margin);
+        if (delay.compareTo(minDelay) >= 0) {
             return delay;
         }
         if (!isOverridden) {
             return retention.plus(delay);
         }
-        if (exceedsRetentions) {
-            throw new IllegalArgumentException("max_erasure_delay must exceed " + storeWait.toSeconds() + "s, but is "
-                    + values.get("max_erasure_delay") + ": after snapshot_retention, the object store keeps replaced"
-                    + " segments for " + hold.toSeconds() + "s of log_retention, for running copies of the store;"
-                    + " raise max_erasure_delay or lower a retention");
-        }
-        throw new IllegalArgumentException("max_erasure_delay must exceed both retentions, but is "
-                + values.get("max_erasure_delay") + " and " + longestKey + " is " + values.get(longestKey)
-                + "; raise max_erasure_delay or lower " + longestKey);
+        throw new IllegalArgumentException("max_erasure_delay must be at least "
+                + Math.ceilDiv(minDelay.toMillis(), 1000)
+                + "s, but is " + values.get("max_erasure_delay") + " and " + longestKey + " is "
+                + values.get(longestKey)
+                + ": an erasure waits for log_retention, and for snapshot_retention plus the copy hold of "
+                + hold.toSeconds()
+                + "s, and needs " + margin.toSeconds() + "s more; raise max_erasure_delay or lower a retention");
     }
 
     private static Duration getDuration(Map<String, String> values, String key) {

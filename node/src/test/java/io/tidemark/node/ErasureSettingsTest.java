@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.testsupport.ExpectedFailure;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ErasureSettingsTest {
     @Test
@@ -21,15 +24,42 @@ class ErasureSettingsTest {
     @Test
     void delayMustLeaveTimeForACopyOfTheStore() {
         assertThatThrownBy(() -> Settings.parseOverrides(Map.of("max_erasure_delay", "14m")))
-                .hasMessageContaining("must exceed 840s, but is 14m");
-        assertThat(Settings.parseOverrides(Map.of("max_erasure_delay", "841s")).maxErasureDelay())
-                .hasSeconds(841);
-        assertThat(Settings.parseOverrides(Map.of("max_erasure_delay", "301s", "log_retention", "2m"))
+                .hasMessageContaining("must be at least 980s, but is 14m");
+        assertThat(Settings.parseOverrides(Map.of("max_erasure_delay", "980s")).maxErasureDelay())
+                .hasSeconds(980);
+        assertThat(Settings.parseOverrides(Map.of("max_erasure_delay", "440s", "log_retention", "2m"))
                         .maxErasureDelay())
-                .hasSeconds(301);
+                .hasSeconds(440);
         assertThat(Settings.parseOverrides(Map.of("snapshot_retention", "1435m"))
                         .maxErasureDelay())
                 .hasMinutes(1435 + 24 * 60);
+    }
+
+    /** In the second case there is no copy hold, but a replaced object stays for a minute after {@code snapshot_retention}. */
+    @ParameterizedTest
+    @CsvSource({"5m, 10m, 841s, 980", "5m, 2m, 301s, 440", "2s, 1s, 3s, 26", "2s, 10m, 601s, 740"})
+    void refusesADelayWithoutTimeForTheStepsOfAnErasure(
+            String snapshotRetention, String logRetention, String delay, int expectedSeconds) {
+        assertThatThrownBy(() -> Settings.parseOverrides(Map.of(
+                        "snapshot_retention",
+                        snapshotRetention,
+                        "log_retention",
+                        logRetention,
+                        "max_erasure_delay",
+                        delay)))
+                .hasMessageContaining("must be at least " + expectedSeconds + "s, but is " + delay);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3h, 10940s", "3h, 183m", "1439m, ''"})
+    void aSparseCopyHoldLeavesTimeForTheStepsOfAnErasure(String logRetention, String delay) {
+        Settings settings = Settings.parseOverrides(
+                delay.isEmpty()
+                        ? Map.of("log_retention", logRetention)
+                        : Map.of("log_retention", logRetention, "max_erasure_delay", delay));
+
+        assertThat(settings.maxErasureDelay().minus(settings.computeErasureWait()))
+                .isGreaterThanOrEqualTo(Duration.ofSeconds(140));
     }
 
     @Test
@@ -59,7 +89,7 @@ class ErasureSettingsTest {
     @Test
     @ExpectedFailure(bug = "n9_tight_delay_shortens_copy_hold", message = "the copy hold")
     void aTightDelayLeavesTheWholeCopyHold() {
-        Settings settings = Settings.parseOverrides(Map.of("log_retention", "3h", "max_erasure_delay", "181m"));
+        Settings settings = Settings.parseOverrides(Map.of("log_retention", "3h", "max_erasure_delay", "185m"));
 
         assertThat(settings.computeStoreCopyHold()).as("the copy hold").isEqualTo(settings.computeRequiredCopyHold());
     }

@@ -216,9 +216,9 @@ class ErasuresTest {
 
     @Test
     void aTightScheduleLeavesTimeForTheHoldOfReplacedObjects() {
-        Settings settings = Settings.parseOverrides(Map.of("max_erasure_delay", "15m"));
-        // snapshot_retention and the hold take 14 minutes, and the merges get half of the rest.
-        advanceClock(Duration.ofSeconds(30));
+        Settings settings = Settings.parseOverrides(Map.of("max_erasure_delay", "980s"));
+        // snapshot_retention and the hold take 14 minutes, and the schedule gets a quarter of the rest.
+        advanceClock(Duration.ofSeconds(35));
         Entry.Builder entry = createEntry();
         state.assessErasures(listNodes(), settings).addDecisions(entry);
         assertThat(entry.getErasureDecisions().getStartsScheduledErasure()).isTrue();

@@ -29,4 +29,8 @@ are on the same machine, which can return to an earlier state as a whole, and th
 **Why the wait stays.** The member may have acknowledged an entry together with the silent member alone. Only those two know, and one of them cannot trust
 its own memory. The wait costs availability after two faults, and `exclude-member` ends it; the proof cost acknowledged writes.
 
+**Why no proof exists.** Let A run, C be silent, and B restart. In one run, B's machine has simply restarted. In the other, it was copied with its memory at the same point, then acknowledged
+a write with C while A was cut off, and was then reverted to the copy. A and B have the same state and get the same messages in both, and a leader without C loses the write in the second.
+[Generations](superseded-process-acknowledges.md) do not help: they fence what an earlier process does later, not what it has done.
+
 **Test.** `RestartBesideLostMemberTest` is expected to fail.

@@ -7,6 +7,6 @@ reverted to that copy. It voted without the member that had the newest write, an
 
 **Fix.** The [proof of a current disk](n32-restart-beside-lost-member-stops-writes.md) was removed.
 
-**Cost.** N32, N55 and `replacement_stalls_after_restart` are open again.
+**Cost.** N32 and `replacement_stalls_after_restart` are open again. N55 has [another fix](n55-restart-during-replacement-waits-for-silent-node.md).
 
 **Test.** The cases with old disks in `RecoveryTest`. `RestartBesideLostMemberTest` fails the build if a member rejoins after one reply.

@@ -45,7 +45,7 @@ class ReaderLoadTest {
     void mergedResultsHaveTheMeanOfTheirReadersInAnyGrouping() {
         for (int index = 0; index < 3; index++) {
             offerCall(index, index + 1);
-            completeBatch(30 * index * MS);
+            completeBatch(30L * index * MS);
         }
         ReaderLoad load = ResultMerger.mergeResults(
                         List.of(ResultMerger.mergeResults(responses.subList(0, 2)), responses.getLast()))

@@ -46,8 +46,12 @@ public final class ClusterIdFile {
             return;
         }
         String fields = FORMAT_VERSION + " " + clusterId;
-        DurableFiles.replaceContent(
-                directory.resolve(FILE_NAME), (fields + " " + computeChecksum(fields) + "\n").getBytes(UTF_8));
+        Path file = directory.resolve(FILE_NAME);
+        try {
+            DurableFiles.replaceContent(file, (fields + " " + computeChecksum(fields) + "\n").getBytes(UTF_8));
+        } catch (IOException e) {
+            throw new IOException("Cannot write " + file + ", which binds the directory to its cluster: " + e, e);
+        }
     }
 
     private static String computeChecksum(String fields) {

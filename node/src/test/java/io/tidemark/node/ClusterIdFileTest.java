@@ -1,6 +1,7 @@
 package io.tidemark.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.cluster.ClusterId;
 import java.io.IOException;
@@ -12,6 +13,14 @@ import org.junit.jupiter.api.io.TempDir;
 class ClusterIdFileTest {
     @TempDir
     Path directory;
+
+    @Test
+    void aFullDiskIsReportedWithTheFile() throws IOException {
+        Files.createSymbolicLink(directory.resolve("cluster-id.tmp"), Path.of("/dev/full"));
+
+        assertThatThrownBy(() -> ClusterIdFile.writeId(directory, new ClusterId("0123456789abcdef")))
+                .hasMessageContaining(directory.resolve("cluster-id").toString());
+    }
 
     @Test
     void damageNeverYieldsAnotherId() throws IOException {

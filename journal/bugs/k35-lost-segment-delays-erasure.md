@@ -16,4 +16,17 @@ flushes and repairs would have to read it in place of the log, and inventories, 
 **Extent.** On real processes with a lost segment and `max_erasure_delay=30s`, text that was deleted in another partition was only in the three log
 nodes' files 35 s later. A Raft log file mixes all partitions, so a hold for each partition in the controller alone would erase nothing.
 
+**A second attempt,** by reasoning. Each way to release less than the whole hold fails on the same record: one of the damaged partition that only the log has.
+
+| Option | Why it is not safe, or no fix |
+|---|---|
+| Truncate the cuts without a record of the damaged partition | Raft deletes only a prefix, and one batch has records of several partitions. |
+| Rewrite the log files without the other records | The members' entries would differ from each other and from their checksums, on the path of every acknowledged write. |
+| Release the hold when an erasure is overdue | Acknowledged writes are lost, although a restored copy would have saved them. Only the operator can accept that, with a drop or `recover`. |
+| Confirm a purge if the held log has no record of its collection | Safe, but it erases nothing more. A collection with a delete since the damage always has such a record. |
+
+**The controller's memory (N78).** The controller keeps every cut of the held log. It does not run out of memory: at a third of its heap, or 3 GiB, brokers refuse all writes with `overloaded`
+and name damage as a cause (`ControllerMemberTest`, `ControllerMemoryTest`). A drop needs no log record, so the operator can still end the hold. The refusal stays open with this bug.
+The cuts give the held records their timestamps and decide which are void, so they cannot be discarded before those records. Cuts on disk would only postpone the refusal until the log's disks are full.
+
 **Test.** `DamageRecordsTest.aLostSegmentHoldsNoRecordOfAnotherPartition` is expected to fail.

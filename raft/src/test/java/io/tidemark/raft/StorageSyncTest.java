@@ -3,6 +3,7 @@ package io.tidemark.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -89,7 +90,21 @@ class StorageSyncTest {
 
     /** A write must succeed within 2 s. That leaves 9 fsyncs of 200 ms after the shortest election timeout. */
     @Test
-    void failoverFitsTwoSecondsOnSlowDisks() throws Exception {
+    void failoverOfOneGroupFitsTwoSecondsOnSlowDisks() throws Exception {
+        assertThat(countFailoverFsyncs()).as("the fsyncs of a failover").isLessThanOrEqualTo(9);
+    }
+
+    /** A write also waits for the cut after the controllers' first entry, and the longest election timeout is 600 ms. */
+    @Test
+    @ExpectedFailure(bug = "0.6-log/n56_failover_on_slow_disks", message = "the fsyncs of a failover")
+    void failoverOfTheControllersFitsTwoSecondsOnSlowDisks() throws Exception {
+        int cutFsyncCount = 1;
+        assertThat(countFailoverFsyncs() + cutFsyncCount)
+                .as("the fsyncs of a failover")
+                .isLessThan(7);
+    }
+
+    private int countFailoverFsyncs() throws IOException {
         for (int index = 0; index < 3; index++) {
             group.waitForValues(index, "first");
         }
@@ -102,14 +117,12 @@ class StorageSyncTest {
         int termIndex = Math.max(names.lastIndexOf("raft-meta"), names.lastIndexOf("raft-meta.tmp"));
         // The voter stores its vote between the candidate's own and its first entry.
         int voteFsyncCount = names.get(termIndex).equals("raft-meta") ? 1 : 2;
-        assertThat(names.size() - termIndex + voteFsyncCount)
-                .as("the fsyncs of a failover")
-                .isLessThanOrEqualTo(9);
         for (int index : group.listRunningNodes()) {
             assertThat(listSyncedNames(index, "test-inbound|.*LeaderElection.*"))
                     .as("the term of node %d", index)
                     .contains("raft-meta");
         }
+        return names.size() - termIndex + voteFsyncCount;
     }
 
     private List<String> listSyncedNames(int nodeIndex, String threadPattern) throws IOException {

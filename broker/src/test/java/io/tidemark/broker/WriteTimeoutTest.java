@@ -19,11 +19,13 @@ class WriteTimeoutTest extends BrokerFixture {
     @BeforeEach
     void occupyParserThreads() throws InterruptedException {
         sendLargeWrite(30_000).requireSuccess();
-        int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+        int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2) + 1;
         CountDownLatch started = new CountDownLatch(threadCount);
         for (int count = 0; count < threadCount; count++) {
+            // One collection cannot occupy all threads.
+            String name = "other-" + count;
             Thread.startVirtualThread(
-                    () -> LargeRequestParser.parseWrite("other", 1 << 20, Deadline.startNow(30_000), () -> {
+                    () -> LargeRequestParser.parseWrite(name, 1 << 20, Deadline.startNow(30_000), () -> {
                         started.countDown();
                         return release.join();
                     }));

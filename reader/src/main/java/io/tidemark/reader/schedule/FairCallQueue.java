@@ -69,6 +69,7 @@ final class FairCallQueue {
     private int runningThreadCount;
     private long queuedWorkNanos;
     private long freeHeapBytes;
+    private boolean hasOversizedCall;
     private long virtualNanos;
     private long nextSequenceNumber;
 
@@ -92,14 +93,22 @@ final class FairCallQueue {
         return idleNanos + (long) (cpuPressure * (busyNanos - idleNanos));
     }
 
-    /** Returns false if the call's flow would hold more memory than remains for all others. */
+    /**
+     * Returns false if the call's flow would hold more memory than remains for all others. One call at a time may be too large for
+     * that by itself. It is in addition to the limit, so that it refuses no ordinary call.
+     */
     boolean offerCall(Call call, long nowNanos) {
         CallFlow flow = activateFlow(CallFlow.Key.fromCall(call), nowNanos);
         long heapBytes = HEAP_BYTES_PER_CALL
                 + (long) HEAP_BYTES_PER_REQUEST_BYTE * call.getRequest().getSerializedSize();
-        if (flow.heapBytes >= freeHeapBytes) {
+        boolean isOversized = heapBytes > freeHeapBytes / 2;
+        if (flow.heapBytes >= freeHeapBytes || (isOversized && hasOversizedCall)) {
             retireIdleFlow(flow);
             return false;
+        }
+        if (isOversized) {
+            hasOversizedCall = true;
+            heapBytes = 0;
         }
         Demand demand = call.getRequest().getDemand();
         flow.demand.recordCall(demand.getClassFactor(), nowNanos);
@@ -267,6 +276,8 @@ final class FairCallQueue {
             CallFlow.Entry entry = flow.entries.remove();
             flow.heapBytes -= entry.heapBytes();
             freeHeapBytes += entry.heapBytes();
+            // Only the oversized call is charged nothing.
+            hasOversizedCall &= entry.heapBytes() > 0;
             queuedWorkNanos -= entry.expectedNanos();
             if (!entry.call().isCancelled()) {
                 // Otherwise every call of a standing queue would start just before its deadline, and none would finish.

@@ -4,6 +4,7 @@ import static io.tidemark.reader.schedule.FairCallQueue.NO_WORK;
 import static io.tidemark.reader.schedule.FairCallQueue.QUANTUM_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.FetchRequest;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.Lane;
@@ -289,6 +290,21 @@ class FairCallQueueTest {
         }
         assertThat(acceptedCount).isBetween(48, 50);
         offerCalls(2, KEYWORD, 20);
+    }
+
+    @Test
+    void callAboveTheMemoryLimitRefusesOnlyOtherSuchCalls() {
+        queue = new FairCallQueue(1, 64, 100 << 10);
+        ReaderRequest.Builder large = KEYWORD.toBuilder();
+        large.getKeywordBuilder().addTerms(ByteString.copyFrom(new byte[100 << 10]));
+        offerCalls(1, large.build(), 1);
+
+        offerCalls(2, KEYWORD, 20);
+        assertThat(queue.offerCall(createCall(3, 0, large.build()), nowNanos)).isFalse();
+        while (queue.getDelayNanos(nowNanos) != FairCallQueue.NO_WORK) {
+            runBatch(MS);
+        }
+        offerCalls(3, large.build(), 1);
     }
 
     private void runBatches(int batchCount) {

@@ -1,9 +1,10 @@
 package io.tidemark.clustertests;
 
+import static io.tidemark.clustertests.LargestRequests.createList;
+import static io.tidemark.clustertests.LargestRequests.padNumber;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.tidemark.api.Limits;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
@@ -401,6 +402,39 @@ class LimitsTest {
         assertThat(hits.at("/0/id").asString()).isEqualTo("d7");
     }
 
+    @Test
+    void everySearchOptionAtItsLimit() {
+        sendRequests(LargestRequests.listOptionRequests());
+    }
+
+    @Test
+    void everyDocumentAndFilterFieldAtItsLimit() {
+        sendRequests(LargestRequests.listDocumentRequests());
+    }
+
+    private void sendRequests(List<LargestRequests.Request> requests) {
+        for (LargestRequests.Request request : requests) {
+            switch (request.operationId()) {
+                case "create_collection" -> createCollection(request.body());
+                case "write" -> commitWrite(request.body());
+                default -> readTwoPages(request.operationId(), request.body());
+            }
+        }
+    }
+
+    private void readTwoPages(String operation, Map<String, ?> body) {
+        JsonNode page = sendRead(operation, body);
+        assertThat(page.path(operation.equals("search") ? "hits" : "documents").size())
+                .isPositive();
+        if (page.path("next_cursor").isString()) {
+            Map<String, Object> next = new HashMap<>(body);
+            next.put("cursor", page.get("next_cursor").asString());
+            next.put("snapshot_ts", page.get("snapshot_ts").asLong());
+            assertThat(api.sendRequest("POST", path + "/" + operation, next).get("error"))
+                    .isNull();
+        }
+    }
+
     private static void checkNodeLogs() {
         cluster.listNodes()
                 .forEach(node -> assertThat(cluster.getLogFile(node.name()))
@@ -418,7 +452,7 @@ class LimitsTest {
                         .allMatch(flushedTs -> flushedTs.asLong() >= commitTs));
     }
 
-    private void createCollection(Map<String, Object> settings) {
+    private void createCollection(Map<String, ?> settings) {
         assertThat(api.sendRequest("PUT", path, settings).get("error")).isNull();
     }
 
@@ -431,14 +465,17 @@ class LimitsTest {
         assertThat(countMatches(Map.of("field", "open", "eq", true))).isEqualTo(count);
     }
 
-    /** Repeats the write while the collection's own backlog refuses it. */
     private void commitWrite(String kind, List<?> operations) {
+        commitWrite(Map.of(kind, operations, "timeout_ms", Limits.MAX_TIMEOUT_MS));
+    }
+
+    /** Repeats the write while the collection's own backlog refuses it. */
+    private void commitWrite(Map<String, ?> write) {
         JsonNode response = await().atMost(TIMEOUT)
                 .pollDelay(Duration.ZERO)
                 .failFast(LimitsTest::checkNodeLogs)
                 .until(
-                        () -> api.sendRequest(
-                                "POST", path + "/write", Map.of(kind, operations, "timeout_ms", Limits.MAX_TIMEOUT_MS)),
+                        () -> api.sendRequest("POST", path + "/write", write),
                         body -> !body.at("/error/code").asString("").equals("overloaded"));
         assertThat(response.get("error")).isNull();
         commitTs = response.path("commit_ts").asLong();
@@ -483,13 +520,5 @@ class LimitsTest {
 
     private static Object negateFilter(Object filter, int count) {
         return count == 0 ? filter : Map.of("not", negateFilter(filter, count - 1));
-    }
-
-    private static String padNumber(int number, int length) {
-        return Strings.padStart(Integer.toString(number), length, '0');
-    }
-
-    private static <T> List<T> createList(int count, IntFunction<T> factory) {
-        return IntStream.range(0, count).mapToObj(factory).toList();
     }
 }

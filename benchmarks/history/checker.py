@@ -8,13 +8,15 @@ import re
 
 import numpy as np
 from clients import COLLECTIONS
+from extensions import check_extensions
+from lifecycle import check_lifecycle
 from model import NEVER, CollectionModel
 from reference import ReferenceSearch, SearchIndex
 
 READ_KINDS = ("search", "get", "scan", "describe", "changes")
 FRESHNESS_S = 2
-# The least age at which a snapshot may expire: snapshot_retention, less a margin.
-RETENTION_US = 55_000_000
+RETENTION_MARGIN_S = 2
+FAULT_RECOVERY_S = 15
 MAX_PRINTED_VIOLATIONS = 4
 
 
@@ -32,6 +34,10 @@ def require_equal(actual, expected, promise, subject):
         raise ViolationError(promise, f"{subject}: got {str(actual)[:900]}, expected {str(expected)[:900]}")
 
 
+def parse_seconds(duration):
+    return int(duration[:-1]) * {"s": 1, "m": 60, "h": 3600}[duration[-1]]
+
+
 def get_error_code(event):
     return event["response"].get("error", {}).get("code", "no_response" if event["status"] == 0 else "not_sent")
 
@@ -40,7 +46,10 @@ class HistoryChecker:
     def __init__(self, events):
         self.events = collections.defaultdict(list)
         for event in events:
+            if event["kind"] in ("write", *READ_KINDS) and "status" not in event:
+                event = event | {"status": 0, "response": {}, "end": NEVER}
             self.events[event["kind"]].append(event)
+        self.settings = self.events["start"][0]["settings"]
         self.counts, self.violations, self.recalls = collections.Counter(), collections.Counter(), []
         self.models, self.indexes, self.commits = {}, {}, collections.defaultdict(list)
         # Each collection's descriptions by published_ts.
@@ -48,10 +57,17 @@ class HistoryChecker:
         for event in self.events["describe"]:
             if event["status"] == 200:
                 self.generations[event["collection"]][event["response"].get("published_ts", 0)] = event["response"]
-        self.acknowledgments = sorted(
-            (e["end"], e["response"]["commit_ts"]) for e in self.events["write"] if e["status"] == 200
-        )
+        self.acknowledgments = sorted((e["end"], e["response"]["commit_ts"]) for e in self.list_acknowledged_writes())
+        self.write_starts = sorted((e["response"]["commit_ts"], e["start"]) for e in self.list_acknowledged_writes())
         self.running_maximum_ts = [0, *itertools.accumulate((ts for _, ts in self.acknowledgments), max)]
+
+    def list_acknowledged_writes(self):
+        return [event for event in self.events["write"] + self.events["rotating_write"] if event.get("status") == 200]
+
+    def get_earliest_time(self, timestamp):
+        """Returns a time at which the cluster had not yet passed the timestamp."""
+        index = bisect.bisect(self.write_starts, (timestamp, NEVER))
+        return max((start for _, start in self.write_starts[max(0, index - 50) : index]), default=0)
 
     def get_acknowledged_ts(self, time):
         """Returns the highest commit_ts that a client had received at that time."""
@@ -123,34 +139,44 @@ class HistoryChecker:
                 commit_ts > self.get_acknowledged_ts(event["start"]), "order", "An earlier write has a later commit_ts"
             )
 
-    def is_skipped_by_restart(self, event):
-        """A restart of all controllers skips a range of timestamps, in which no write may have committed."""
+    def is_skipped_by_fault(self, event, field_name="snapshot_ts"):
+        """Only a fault may skip a range of timestamps, and no write or served snapshot may lie in it."""
         skip = re.search(r"skips from (\d+) to (\d+)", event["response"]["error"]["message"])
-        follows_restart = any(
-            fault["fault"] != "pause"
-            and (fault["nodes"] == ["dev"] or {"log-0", "log-1", "log-2"} <= set(fault["nodes"]))
-            and -40 < fault["start"] - event["end"] < 0
-            for fault in self.events["fault"]
-        )
         return (
             skip
-            and follows_restart
-            and int(skip[1]) < event["request"]["snapshot_ts"] < int(skip[2])
+            and any(
+                fault["start"] < event["end"]
+                and self.get_earliest_time(int(skip[1])) < fault.get("end", NEVER) + FAULT_RECOVERY_S
+                for fault in self.events["fault"]
+            )
+            and not event.get("pinned_until")
+            and int(skip[1]) < event["request"][field_name] < int(skip[2])
             and not any(int(skip[1]) < commit_ts < int(skip[2]) for _, commit_ts in self.acknowledgments)
+            and not any(
+                int(skip[1]) < read["response"].get("snapshot_ts", 0) < int(skip[2])
+                for kind in READ_KINDS
+                for read in self.events[kind]
+            )
         )
 
     def check_refusal(self, event):
         request = event["request"] or {}
-        if event["status"] == 410:
+        if event["status"] == 410 and "min_ts" in request and self.is_skipped_by_fault(event, "min_ts"):
+            self.counts["skipped min_ts values"] += 1
+        elif event["status"] == 410:
             position_ts = event.get("cursor_ts") or request.get("snapshot_ts") or request.get("after_ts")
             require(position_ts, "switch", f"A fresh read failed with {event['response']}")
             latest_ts = self.get_acknowledged_ts(event["end"] + 15)
             is_replaced = any(position_ts < ts <= latest_ts for ts in self.generations[event["collection"]])
-            is_skipped = "snapshot_ts" in request and self.is_skipped_by_restart(event)
+            is_skipped = "snapshot_ts" in request and self.is_skipped_by_fault(event)
+            retention_s = parse_seconds(
+                self.settings["log_retention" if "after_ts" in request else "snapshot_retention"]
+            )
+            expiry_time = max(self.get_earliest_time(position_ts) + retention_s, event.get("pinned_until", 0))
             require(
-                is_replaced or is_skipped or latest_ts - position_ts > RETENTION_US,
-                "P5",
-                f"Expired early: {event['response']}",
+                is_replaced or is_skipped or event["end"] > expiry_time - RETENTION_MARGIN_S,
+                "pinned read" if "pinned_until" in event else "feed retention" if "after_ts" in request else "P5",
+                f"Expired {expiry_time - event['end']:.1f} s early: {event['response']}",
             )
             self.counts["expired positions"] += 1
         elif not (event["status"] == 404 and event.get("may_be_absent")):
@@ -171,6 +197,7 @@ class HistoryChecker:
             return
         self.counts[f"{event['kind']} responses"] += 1
         self.counts["batched reads"] += event.get("is_batched", 0)
+        self.counts["pinned reads"] += "pinned_until" in event
         self.counts["cursor pages"] += "cursor_ts" in event
         if event["kind"] == "changes":
             self.check_changes(event)
@@ -185,6 +212,8 @@ class HistoryChecker:
             expected["commit_ts"] = document["commit_ts"]
         if event["kind"] == "search":
             expected.pop("vector", None)
+            if row and (names := event["request"].get("search_fields")):
+                expected["texts"] = {name: text for name, text in row.text.items() if name in names}
             document = {name: value for name, value in document.items() if name not in ("score", "keyword", "vector")}
         require_equal(document, expected, "P2 document", "document")
         require_equal(list(document["attributes"]), list(expected["attributes"]), "P2 document", "attribute order")
@@ -192,7 +221,9 @@ class HistoryChecker:
     def get_index(self, name):
         if name not in self.indexes:
             description = next(iter(self.generations[name].values()))
-            self.indexes[name] = SearchIndex(self.models[name], description.get("vector_dimensions"))
+            self.indexes[name] = SearchIndex(
+                self.models[name], description.get("vector_dimensions"), description.get("text_fields")
+            )
         return self.indexes[name]
 
     def check_describe(self, event, name, timestamp):
@@ -237,6 +268,8 @@ class HistoryChecker:
         )
         for change, (_, request) in zip(changes, commits[start:end], strict=True):
             expected = request | {"upserts": [{"attributes": {}} | upsert for upsert in request["upserts"]]}
+            expected["patches"] = [{"attributes": {}} | patch for patch in request["patches"]]
+            change = change | {"patches": [{"attributes": {}} | patch for patch in change.get("patches", [])]}
             for name in ("upserts", "deletes", "patches"):
                 require_equal(change.get(name, []), expected[name], "feed", name)
 
@@ -247,7 +280,9 @@ class HistoryChecker:
         offset, has_stemming = event.get("offset", 0), "english" in generations[published_ts]["analyzer"]
         reference = ReferenceSearch(index, request, timestamp, has_stemming, offset + request["limit"] + 1)
         self.counts.update(
-            f"searches with {option}" for option in ("typos", "synonyms", "boosts", "collapse") if option in request
+            f"searches with {option}"
+            for option in ("typos", "synonyms", "boosts", "collapse", "search_fields")
+            if option in request
         )
         actual = []
         for hit in response["hits"]:
@@ -308,7 +343,7 @@ class HistoryChecker:
         name, arguments = event["arguments"][0], event["arguments"]
         self.counts[f"{name} with exit status {event.get('exit_status')}"] += 1
         if "action" in event:
-            self.counts[f"reindex: {event['action']} in {event['phase']}"] += 1
+            self.counts[f"{name}: {event['action']}"] += 1
         require("\tat " not in event.get("output", ""), "errors", f"{name} printed a stack trace")
         if "changes" in event:
             self.check_delete_command(event)
@@ -334,7 +369,8 @@ class HistoryChecker:
                     faults = [
                         f
                         for f in self.events["fault"]
-                        if f["start"] < event["end"] and event["start"] < f.get("end", NEVER)
+                        if f["start"] < event["end"]
+                        and event["start"] < f.get("healthy", f.get("end", NEVER) + FAULT_RECOVERY_S)
                     ]
                     failures["during a fault" if faults else "outside faults", kind, get_error_code(event)] += 1
         for key, count in sorted(failures.items()):
@@ -343,6 +379,32 @@ class HistoryChecker:
         print(
             f"Acknowledged writes took {np.median(durations):.3f} s at the median, and {max(durations):.3f} s at most"
         )
+
+    def print_single_faults(self):
+        """Prints what P8 bounds, for faults that struck a healthy cluster. The intervals end before a restart."""
+        for fault in (fault for fault in self.events["fault"] if "healthy" in fault):
+            failures, gaps = collections.Counter(), []
+            for kind in ("write", "search"):
+                events = [e for e in self.events[kind] if fault["start"] < e["end"] and e["start"] < fault["end"]]
+                failures.update(
+                    f"{kind} {get_error_code(e)} on {e.get('url', '')[-5:]}"
+                    for e in events
+                    if e["status"] not in (200, 410) and e["request"].get("timeout_ms", 0) >= 1000
+                )
+                times = sorted(
+                    [
+                        fault["start"],
+                        *(e["end"] for e in events if e["status"] == 200 and e["end"] < fault["end"]),
+                        fault["end"],
+                    ]
+                )
+                gaps.append(max(later - earlier for earlier, later in itertools.pairwise(times)))
+            print(
+                f"{fault['fault']} {fault['nodes']} {fault.get('details', '')[:90]}"
+                f" for {fault['end'] - fault['start']:.1f} s:"
+                f" write gap {gaps[0]:.1f} s, search gap {gaps[1]:.1f} s,"
+                f" healthy after {fault['healthy'] - fault['end']:.1f} s, {dict(failures)}"
+            )
 
     def check_events(self):
         for event in self.events["violation"]:
@@ -353,6 +415,8 @@ class HistoryChecker:
                 self.run_check(self.check_read, event)
         for event in self.events["command"]:
             self.run_check(self.check_command, event)
+        check_lifecycle(self)
+        check_extensions(self)
         self.counts.update(f"faults: {event['fault']}" for event in self.events["fault"])
         for name in COLLECTIONS:
             self.counts.update(self.models[name].condition_counts)
@@ -369,6 +433,7 @@ class HistoryChecker:
             print(f"{count:8} {name}")
         print(f"Mean recall of {len(self.recalls)} approximate vector searches: {np.mean(self.recalls):.4f}")
         self.print_availability()
+        self.print_single_faults()
 
 
 def check_history(events):

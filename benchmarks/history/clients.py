@@ -5,12 +5,13 @@ import time
 
 import corpus
 
-COLLECTIONS = ["tickets", "vectors"]
+COLLECTIONS = ["desk", "tickets", "vectors"]
 MARKER_PREFIX = "marker-"
 
 
 class Clients:
-    def __init__(self, recorder, document_count):
+    def __init__(self, recorder, document_count, large_write_probability):
+        self.large_write_probability = large_write_probability
         self.recorder = recorder
         self.document_count = document_count
         self.write_ids = itertools.count()
@@ -25,7 +26,8 @@ class Clients:
     def generate_write(self, generator, collection):
         """Every write has its own marker document, whose final commit_ts tells whether and when it committed."""
         write_id = next(self.write_ids)
-        request = {"upserts": [{"id": f"{MARKER_PREFIX}{write_id}", "text": ""}], "deletes": [], "patches": []}
+        text = {"texts": {}} if collection in corpus.TEXT_FIELDS else {"text": ""}
+        request = {"upserts": [{"id": f"{MARKER_PREFIX}{write_id}"} | text], "deletes": [], "patches": []}
         operation_count = 200 if generator.random() < 0.005 else generator.randint(1, 5)
         for document_id in sorted({self.choose_id(generator) for _ in range(operation_count)}):
             version = {"version": max(0, write_id // 50 + generator.randint(-4, 2))}
@@ -45,16 +47,25 @@ class Clients:
                     if collection in corpus.VECTOR_DIMENSIONS:
                         patch["vector"] = corpus.generate_vector(generator, collection)
                     request["patches"].append(patch)
+                case 9 if collection in corpus.VECTOR_DIMENSIONS:
+                    request["patches"].append(
+                        {"id": document_id, "vector": corpus.generate_vector(generator, collection)} | condition
+                    )
                 case 8:
                     attributes = corpus.generate_attributes(generator) | {generator.choice(["status", "thread"]): None}
                     request["patches"].append({"id": document_id, "attributes": attributes})
+        if len(request["upserts"]) > 1 and generator.random() < self.large_write_probability:
+            # A document of over 256 KiB starts a backlog on the readers, and so does each later patch of it.
+            upsert = request["upserts"][-1]
+            holder, name = (upsert["texts"], next(iter(upsert["texts"]))) if "texts" in upsert else (upsert, "text")
+            holder[name] += " " * 270_000
         return request
 
     def generate_get(self, generator):
         return {"ids": [self.choose_id(generator) for _ in range(8)]} | self.choose_snapshot(generator)
 
     def choose_snapshot(self, generator):
-        past_ts = self.latest_commit_ts - generator.randrange(30_000_000)
+        past_ts = self.latest_commit_ts - generator.randrange(45_000_000)
         options = [{}, {}, {"min_ts": self.latest_commit_ts}, {"min_ts": past_ts}, {"snapshot_ts": past_ts}]
         return generator.choice(options) if self.latest_commit_ts else {}
 
@@ -79,8 +90,19 @@ class Clients:
         event = self.recorder.record_request("write", collection, request)
         self.observe_response(event)
         if event["status"] == 200 and generator.random() < 0.2:
-            ids = [upsert["id"] for upsert in request["upserts"]]
-            self.recorder.record_request("get", collection, {"ids": ids, "min_ts": event["response"]["commit_ts"]})
+            ids = [operation["id"] for operation in request["upserts"] + request["patches"]]
+            position = {generator.choice(["min_ts", "snapshot_ts"]): event["response"]["commit_ts"]}
+            self.recorder.record_request("get", collection, {"ids": ids} | position)
+
+    def send_final_write(self, generator, collection):
+        """Each attempt is a new write with its own marker."""
+        for _ in range(20):
+            event = self.recorder.record_request("write", collection, self.generate_write(generator, collection))
+            self.observe_response(event)
+            if event["status"] == 200:
+                return
+            time.sleep(1)
+        self.recorder.report_violation("P8", f"No write to {collection} succeeds after the faults: {event['response']}")
 
     def send_batch(self, generator):
         items = []
@@ -153,12 +175,15 @@ class Clients:
         if description["status"] != 200:
             return
         request = {"after_ts": description["response"]["snapshot_ts"], "limit": 100}
-        while not self.recorder.stopping.wait(0.2):
+        while not self.recorder.stopping.wait(0.5):
             page = self.recorder.record_request("changes", collection, request)
             if page["status"] == 410:
                 return
             if page["status"] == 200:
                 request = {"after_ts": page["response"]["through_ts"], "limit": 100}
+                if len(changes := page["response"]["changes"]) > 1:
+                    # A consumer may also continue from any commit_ts of the page.
+                    request["after_ts"] = changes[len(changes) // 2]["commit_ts"]
                 request |= {"epoch_id": page["response"]["epoch_id"]} if "epoch_id" in page["response"] else {}
 
     def list_loops(self, writer_count, write_timeouts_ms):
@@ -171,7 +196,7 @@ class Clients:
             (0.7, self.send_batch),
             (4, self.send_search_burst),
             (1, lambda generator: self.recorder.record_request("describe", generator.choice(COLLECTIONS), None)),
-            (self.document_count / 500, lambda generator: self.scan_collection(generator.choice(COLLECTIONS))),
+            (max(10, self.document_count / 500), lambda generator: self.scan_collection(generator.choice(COLLECTIONS))),
             *[(0.1, lambda _, name=name: self.follow_changes(name)) for name in COLLECTIONS],
         ]
 

@@ -13,13 +13,18 @@ class Row:
     id: str
     begin_ts: int
     version: int | None
-    text: str | None = None
+    text: str | dict | None = None
     attributes: dict | None = None
     vector: list | None = None
     end_ts: int = NEVER
 
     def to_document(self):
-        document = {"id": self.id, "text": self.text, "attributes": self.attributes, "commit_ts": self.begin_ts}
+        document = {
+            "id": self.id,
+            "texts" if isinstance(self.text, dict) else "text": self.text,
+            "attributes": self.attributes,
+            "commit_ts": self.begin_ts,
+        }
         optional_fields = {"vector": self.vector, "version": self.version}
         return document | {name: value for name, value in optional_fields.items() if value is not None}
 
@@ -59,7 +64,7 @@ class CollectionModel:
     def apply_upsert(self, upsert, timestamp):
         recorded = self.get_version(upsert["id"])
         if "version" not in upsert or recorded is None or upsert["version"] > recorded:
-            fields = upsert["text"], upsert.get("attributes", {}), upsert.get("vector")
+            fields = upsert.get("text", upsert.get("texts")), upsert.get("attributes", {}), upsert.get("vector")
             self.add_row(Row(upsert["id"], timestamp, upsert.get("version", recorded), *fields))
 
     def apply_delete(self, delete, timestamp):
@@ -73,7 +78,9 @@ class CollectionModel:
         row = self.find_document(patch["id"], NEVER)
         if row and self.satisfies_condition(patch):
             attributes = {
-                name: value for name, value in (row.attributes | patch["attributes"]).items() if value is not None
+                name: value
+                for name, value in (row.attributes | patch.get("attributes", {})).items()
+                if value is not None
             }
             self.add_row(Row(row.id, timestamp, row.version, row.text, attributes, patch.get("vector", row.vector)))
 

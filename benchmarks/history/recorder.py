@@ -3,14 +3,24 @@
 import http.client
 import json
 import random
+import sys
 import threading
 import time
 from urllib.parse import urlsplit
 
 
+def intern_texts(fields):
+    return {name: sys.intern(value) if isinstance(value, str) else value for name, value in fields.items()}
+
+
+def parse_json(content):
+    """Shares the large texts between responses."""
+    return json.loads(content, object_hook=intern_texts if len(content) > 200_000 else None)
+
+
 class Recorder:
-    def __init__(self, urls):
-        self.urls = urls
+    def __init__(self, cluster):
+        self.cluster, self.urls = cluster, cluster.urls
         self.events = []
         self.stopping = threading.Event()
         self.connections = threading.local()
@@ -28,19 +38,30 @@ class Recorder:
         """Raises ConnectionRefusedError only if nothing was sent."""
         url = random.choice(self.urls)
         if url not in vars(self.connections):
-            vars(self.connections)[url] = http.client.HTTPConnection(urlsplit(url).netloc, timeout=40)
+            address, context = urlsplit(url).netloc, self.cluster.tls_context
+            vars(self.connections)[url] = (
+                http.client.HTTPSConnection(address, timeout=40, context=context)
+                if context
+                else http.client.HTTPConnection(address, timeout=40)
+            )
         connection = vars(self.connections)[url]
         self.connections.current = connection
-        connection.request(method, path, body)
+        self.connections.url = url
+        connection.request(method, path, body, self.cluster.headers)
         return connection.getresponse()
 
     def send_request(self, method, path, request=None):
         """Returns the status and the body. The status is 0 without a response, and -1 if nothing was sent."""
         try:
             response = self.open_response(method, path, None if request is None else json.dumps(request).encode())
-            return response.status, json.loads(response.read())
+            return response.status, parse_json(response.read())
         except (OSError, http.client.HTTPException) as failure:
             return self.close_after_failure(failure), {}
+
+    def send_until_success(self, method, path, request=None):
+        while (result := self.send_request(method, path, request))[0] in (-1, 0, 429, 503, 504):
+            time.sleep(0.3)
+        return result
 
     def close_after_failure(self, failure):
         self.connections.current.close()
@@ -56,7 +77,7 @@ class Recorder:
             status, response = self.send_request("GET", f"{path}/changes?{query}")
         else:
             status, response = self.send_request("POST", f"{path}/{kind}", request)
-        event.update(status=status, response=response, end=time.monotonic())
+        event.update(status=status, response=response, end=time.monotonic(), url=self.connections.url)
         return event
 
     def record_batch(self, items):
@@ -71,12 +92,13 @@ class Recorder:
             while (header := response.readline()).endswith(b"\n") and (body := response.readline()).endswith(b"\n"):
                 header = json.loads(header)
                 if "status" in events[header["index"]]:
-                    self.report_violation("A13", f"A batch has two responses for index {header['index']}")
-                events[header["index"]].update(status=header["status"], response=json.loads(body), end=time.monotonic())
+                    self.report_violation("batch", f"A batch has two responses for index {header['index']}")
+                events[header["index"]].update(status=header["status"], response=parse_json(body), end=time.monotonic())
             response.close()
         except (OSError, http.client.HTTPException) as failure:
             status = self.close_after_failure(failure)
         for event in events:
+            event["url"] = self.connections.url
             if "status" not in event:
                 event.update(status=status, response=error, end=time.monotonic())
         return events

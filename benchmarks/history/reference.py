@@ -43,7 +43,7 @@ class Hit:
 class SearchIndex:
     """Columns of all versions of all documents, in the order of their ids."""
 
-    def __init__(self, model, vector_dimensions):
+    def __init__(self, model, vector_dimensions, text_fields):
         self.rows = [row for key in sorted(model.rows_by_id) for row in model.rows_by_id[key] if row.text is not None]
         self.indexes = {(row.id, row.begin_ts): index for index, row in enumerate(self.rows)}
         self.begin_ts = np.array([row.begin_ts for row in self.rows])
@@ -52,7 +52,16 @@ class SearchIndex:
             name: np.array([self.encode_value(row.attributes.get(name, -1)) for row in self.rows])
             for name in ("status", "priority", "thread")
         }
-        tokens = [np.array([WORD_IDS[word] for word in row.text.split()], np.int16) for row in self.rows]
+        self.text_fields = text_fields or {"text": 1}
+        field_words = [
+            [(row.text.get(name, "") if text_fields else row.text).split() for name in self.text_fields]
+            for row in self.rows
+        ]
+        tokens = [np.array([WORD_IDS[word] for words in fields for word in words], np.int16) for fields in field_words]
+        self.field_lengths = np.array([[len(words) for words in fields] for fields in field_words])
+        self.token_fields = np.repeat(
+            np.tile(np.arange(len(self.text_fields)), len(self.rows)), self.field_lengths.ravel()
+        )
         self.lengths = np.array([len(row_tokens) for row_tokens in tokens])
         self.tokens = np.concatenate(tokens)
         self.token_rows = np.repeat(np.arange(len(self.rows), dtype=np.int32), self.lengths)
@@ -99,6 +108,11 @@ class ReferenceSearch:
         self.visible = self.live & index.evaluate_filter(request["filter"]) if "filter" in request else self.live
         self.window = request.get("rank_window", max(100, request["limit"]))
         self.weights = request.get("weights", {"keyword": 1, "vector": 1 if index.has_client_vectors else 0.02})
+        searched_fields = request.get("search_fields", index.text_fields)
+        self.field_weights = np.array(
+            [weight * (name in searched_fields) for name, weight in index.text_fields.items()]
+        )
+        self.lengths = index.field_lengths @ self.field_weights
         self.parse_query()
         self.matches, self.scores = {}, {}
         if request["mode"] != "vector":
@@ -133,7 +147,8 @@ class ReferenceSearch:
         return np.concatenate([np.zeros(0, int), *(self.index.positions[word_id] for word_id in word_ids)])
 
     def count_positions(self, positions):
-        return np.bincount(self.index.token_rows[positions], minlength=len(self.live))
+        weights = self.field_weights[self.index.token_fields[positions]]
+        return np.bincount(self.index.token_rows[positions], weights, len(self.live))
 
     def count_occurrences(self, word):
         return self.count_positions(self.list_positions(self.list_word_ids(word)))
@@ -142,6 +157,7 @@ class ReferenceSearch:
         starts = self.list_positions(self.list_word_ids(first_word))
         starts = starts[starts + 1 < len(self.index.tokens)]
         is_followed = np.isin(self.index.tokens[starts + 1], self.list_word_ids(second_word))
+        is_followed &= self.index.token_fields[starts] == self.index.token_fields[starts + 1]
         return (
             self.count_positions(
                 starts[is_followed & (self.index.token_rows[starts] == self.index.token_rows[starts + 1])]
@@ -156,13 +172,13 @@ class ReferenceSearch:
         all_terms = [*dict.fromkeys(terms), *sorted(set().union(*synonyms.values()) - set(terms))]
         frequencies = {term: self.count_occurrences(term) for term in all_terms}
         document_count = int(self.live.sum())
-        average_length = int(self.index.lengths[self.live].sum()) / document_count
+        average_length = int(self.lengths[self.live].sum()) / document_count
         scores = np.zeros(len(self.live))
         for frequency in frequencies.values():
             rows = np.flatnonzero(frequency)
             rows = rows[self.live[rows]]
             idf = math.log(1 + (document_count - len(rows) + 0.5) / (len(rows) + 0.5))
-            length_factor = 1.2 * (0.25 + 0.75 * self.index.lengths[rows] / average_length)
+            length_factor = 1.2 * (0.25 + 0.75 * self.lengths[rows] / average_length)
             scores[rows] += idf * frequency[rows] / (frequency[rows] + length_factor)
         clauses = [np.logical_or.reduce([frequencies[synonym] > 0 for synonym in synonyms[term]]) for term in terms]
         if self.request.get("prefix"):

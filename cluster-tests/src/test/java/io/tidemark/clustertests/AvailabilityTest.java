@@ -157,6 +157,7 @@ class AvailabilityTest {
             double indexerNanos = (double) (readCpuNanos("indexer-0") - indexerStartNanos);
             long totalNanos =
                     names.stream().mapToLong(AvailabilityTest::readCpuNanos).sum() - totalStartNanos;
+            System.out.printf("The indexer took %.1f%% of the shared core%n", 100 * indexerNanos / totalNanos);
             assertThat(indexerNanos / totalNanos)
                     .as("the indexer's share of the core")
                     .isLessThan(0.25);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.broker.json.JsonInput;
 import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -82,16 +83,19 @@ class LateRequestTest extends BrokerFixture {
                 .isEmpty();
     }
 
-    @Test
-    void aClientThatHasOnlyEndedItsOutputIsServed() throws IOException {
-        String request = formatRequest("POST", TICKETS + "/write", WRITE_BODY);
+    /** Pipelined changes need a deadline. */
+    @ParameterizedTest
+    @CsvSource({"1, ''", "2, ?commit_deadline_ts=" + JsonInput.MAX_TIMESTAMP})
+    void aClientThatHasOnlyEndedItsOutputIsServed(int requestCount, String query) throws IOException {
+        String request =
+                formatRequest("POST", TICKETS + "/write" + query, WRITE_BODY).repeat(requestCount);
         CountDownLatch resumption = NetworkLoops.blockLoops();
         try (Socket socket = sendRawRequest(request)) {
             socket.shutdownOutput();
             resumption.countDown();
 
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-                    .matches("(?s)HTTP/1.1 200 OK\r\n[^{]*\\{\"commit_ts\":\\d+}\\s*");
+                    .matches("(?s)(HTTP/1.1 200 OK\r\n[^{]*\\{\"commit_ts\":\\d+}\\s*){" + requestCount + "}");
         } finally {
             resumption.countDown();
         }

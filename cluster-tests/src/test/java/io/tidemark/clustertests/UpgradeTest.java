@@ -233,13 +233,19 @@ class UpgradeTest {
                     .isEqualTo(exchange.get("status").asInt());
             if (response.statusCode() == 200) {
                 // A later release may add fields.
-                ObjectNode expected =
-                        ((ObjectNode) exchange.get("response")).without(List.of("manifest_version", "snapshot_ts"));
+                ObjectNode expected = ((ObjectNode) exchange.get("response"))
+                        .deepCopy()
+                        .without(List.of("manifest_version", "snapshot_ts"));
+                ObjectNode actual = (ObjectNode) JsonMapper.shared().readTree(response.body());
                 if (expected.has("changes") && expected.get("changes").size() < FEED_PAGE_SIZE) {
                     // A page that is not full ends at the latest timestamp.
+                    assertThat(actual.get("through_ts").asLong())
+                            .as(actual::toString)
+                            .isBetween(
+                                    expected.get("through_ts").asLong(),
+                                    getStatus().get("latest_ts").asLong());
                     expected.remove(List.of("through_ts", "epoch_id"));
                 }
-                ObjectNode actual = (ObjectNode) JsonMapper.shared().readTree(response.body());
                 for (JsonNode collection : actual.path("collections")) {
                     assertThat(((ObjectNode) collection).remove("identity_ts"))
                             .as(collection::toString)

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
@@ -105,10 +107,14 @@ class StorageSyncTest {
     }
 
     private int countFailoverFsyncs() throws IOException {
+        Map<Integer, Integer> earlierCounts = new HashMap<>();
         for (int index = 0; index < 3; index++) {
             group.waitForValues(index, "first");
+            earlierCounts.put(index, listSyncedNames(index, ".*").size());
         }
-        group.stopNode(group.waitForLeader());
+        int leader = group.waitForLeader();
+        long earlierTerm = group.getRatisMember(leader).getStatus().getTerm();
+        group.stopNode(leader);
         group.appendValue("second");
 
         int successor = group.waitForLeader();
@@ -117,6 +123,11 @@ class StorageSyncTest {
         int termIndex = Math.max(names.lastIndexOf("raft-meta"), names.lastIndexOf("raft-meta.tmp"));
         // The voter stores its vote between the candidate's own and its first entry.
         int voteFsyncCount = names.get(termIndex).equals("raft-meta") ? 1 : 2;
+        // Each repetition may store its term, and then its vote.
+        long repeatedElectionCount = group.getRatisMember(successor).getStatus().getTerm() - earlierTerm - 1;
+        assertThat(names.size() - earlierCounts.get(successor) + voteFsyncCount - 2 * repeatedElectionCount)
+                .as("the fsyncs since the leader stopped")
+                .isLessThanOrEqualTo(9);
         for (int index : group.listRunningNodes()) {
             assertThat(listSyncedNames(index, "test-inbound|.*LeaderElection.*"))
                     .as("the term of node %d", index)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.math.Quantiles;
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.tidemark.api.proto.AnalyzerKind;
@@ -181,17 +182,17 @@ class HighlighterTest {
         ByteString text = ByteString.copyFromUtf8("refund " + "\uFDFA".repeat(349_000));
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-        // The first runs include class loading and interpreted code.
-        long minCpuNanos = Long.MAX_VALUE;
-        for (int runIndex = 0; runIndex < 5; runIndex++) {
+        // The first run may include class loading and interpreted code.
+        long[] cpuNanos = new long[5];
+        for (int runIndex = 0; runIndex < cpuNanos.length; runIndex++) {
             long startNanos = threads.getCurrentThreadCpuTime();
             Throwable failure = catchThrowable(() -> highlighter.listSnippets(text, createDeadline(5)));
-            minCpuNanos = Math.min(minCpuNanos, threads.getCurrentThreadCpuTime() - startNanos);
+            cpuNanos[runIndex] = threads.getCurrentThreadCpuTime() - startNanos;
             assertThat(failure).hasMessageContaining("did not finish");
         }
 
-        assertThat(Duration.ofNanos(minCpuNanos))
-                .as("the CPU time with a timeout_ms of 5")
+        assertThat(Duration.ofNanos((long) Quantiles.median().compute(cpuNanos)))
+                .as("the median CPU time with a timeout_ms of 5")
                 .isLessThan(Duration.ofMillis(20));
     }
 

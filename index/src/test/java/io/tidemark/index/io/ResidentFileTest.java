@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -253,7 +254,6 @@ class ResidentFileTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @SuppressWarnings("restricted")
     void scrubFindsDamageOfALoadedBlock(boolean isInMemory) throws IOException {
         try (Arena arena = Arena.ofShared()) {
             ResidentFile file = openFile(arena);
@@ -263,9 +263,7 @@ class ResidentFileTest {
             file.scrubFile(_ -> true);
             assertThat(file.findDamage()).isNull();
             if (isInMemory) {
-                MemorySegment.ofAddress(content.address() + offset)
-                        .reinterpret(1)
-                        .fill((byte) ~expected[offset]);
+                damageMemory(content, offset);
             } else {
                 damageFile(offset);
             }
@@ -276,6 +274,29 @@ class ResidentFileTest {
                         .isInstanceOf(DamagedBlockException.class);
             }
         }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "n15_resident_block_changes_in_ram", message = "a byte that changed in RAM")
+    void readDetectsAByteThatChangedInMemory() throws IOException {
+        try (Arena arena = Arena.ofShared()) {
+            ResidentFile file = openFile(arena);
+            MemorySegment content = file.getContent();
+            assertThat(file.copyRange(content, 0, 1)).containsExactly(expected[0]);
+            damageMemory(content, 0);
+            try {
+                assertThat(file.copyRange(content, 0, 1))
+                        .as("a byte that changed in RAM")
+                        .containsExactly(expected[0]);
+            } catch (DamagedBlockException _) {
+                assertThat(file.findDamage()).isNotNull();
+            }
+        }
+    }
+
+    @SuppressWarnings("restricted")
+    private void damageMemory(MemorySegment content, int offset) {
+        MemorySegment.ofAddress(content.address() + offset).reinterpret(1).fill((byte) ~expected[offset]);
     }
 
     private void checkRandomReads(ResidentFile file, Random random, int readCount) {

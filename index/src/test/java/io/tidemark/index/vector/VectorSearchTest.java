@@ -248,7 +248,7 @@ class VectorSearchTest {
 
     /** Each of many partitions estimates the collection's scores from its own, which are far lower. */
     @ParameterizedTest
-    @ValueSource(ints = {PARTITION_COUNT, 40})
+    @ValueSource(ints = {PARTITION_COUNT, 40, 100, 200})
     void recallMeetsTargetForShortAndLongQueries(int partitionCount) {
         Random random = new Random(7);
         List<PartitionSources<VectorIndex>> layout =

@@ -16,20 +16,13 @@ and neither client names its release. Whatever the broker does to one, it does t
 
 So no response fails the old command and keeps that of 0.6.0 working.
 
-**Fix, as far as one exists.** The `export` of 0.6.0 ignores a `text` beside `texts`; only `toDocument` rejects it. The broker therefore adds the joined texts to a scan whose body is,
-byte for byte, that of those two commands. The old export then has every word, as one text. The Java client now writes a scan's fields in another order, so it never matches.
+**A fix that was built and removed.** The `export` of 0.6.0 ignores a `text` beside `texts`; only `toDocument` rejects it. Commit `54245745` therefore added the joined texts to a scan whose
+body was, byte for byte, that of those two commands. It also refused the exact first write of the `import` of 0.5.0 for a collection of microseconds. The script passed.
 
-The `import` of 0.5.0 wrote milliseconds into a collection of microseconds (a tester's lead). Its first write, an empty one without a deadline, differs from that of every later
-release, and such a collection now refuses exactly that body. `LegacyCommands` has both patterns.
+It was removed in review. The old export still lost the field names, weights and `version_unit` with exit status 0. A correct Java program of 0.6.0 with the same scan
+options now failed. And the answer to a request depended on the order of its JSON fields.
 
-**What remains.**
+**What remains.** Commands and clients of 0.5.0 and earlier misread the features that 0.6.0 added: text fields, `version_unit`, and `if_commit_ts` in the feed.
+Their requests are those of correct programs, so no broker can refuse them. The changelog says to upgrade them first.
 
-- The old export has no field names, weights or `version_unit`, because its format has none.
-- The `import` of 0.4.0 and earlier has no such first write.
-- A Java feed consumer of 0.5.0 ignores `texts` and `if_commit_ts`. Its first request is that of 0.6.0, whose records accept every value that the old ones accept, so the argument above holds for it.
-
-**Cost.** The export of 0.6.0 downloads text fields twice. A Java program of 0.6.0 that scans text fields with a `snapshot_ts`, a `limit` of 5000 and a `timeout_ms` of 30000 gets an
-exception from `toDocument`, until it changes one of them or its client.
-
-**Tests.** `ClientCommandsTest.exportOfRelease050GetsTheJoinedTexts` and `LegacyCommandsTest` failed without the fix.
-`LegacyCommandsTest.feedOfRelease050GetsNoConditionThatItIgnores` is expected to fail.
+**Tests.** `ClientCommandsTest.exportOfRelease050GetsATextOrAnError` and `LegacyCommandsTest` are expected to fail.

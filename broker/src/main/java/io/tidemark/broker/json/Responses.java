@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.AnalyzerRevisions;
 import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.ErrorCode;
-import io.tidemark.api.TextFields;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.CollectionIdentity;
 import io.tidemark.api.log.LogClient.Change;
@@ -57,17 +56,11 @@ public final class Responses {
         };
     }
 
-    /** @param joinsTexts adds a {@code text} to each document with text fields */
-    public static JsonBody describeScan(ScanPage page, boolean joinsTexts) {
+    public static JsonBody describeScan(ScanPage page) {
         return json -> {
             json.writeNumberProperty("snapshot_ts", page.snapshotTs());
             json.writeStringProperty("next_cursor", page.nextCursor());
-            writeObjects(json, "documents", filterList(page.entries(), entry -> !entry.getIsDeleted()), entry -> {
-                DocumentWriter.writeDocument(json, entry, FieldSelection.ALL, "vector");
-                if (joinsTexts && TextFields.hasFields(entry.getText())) {
-                    DocumentWriter.writeUtf8Property(json, "text", TextFields.joinFields(entry.getText()));
-                }
-            });
+            writeDocuments(json, filterList(page.entries(), entry -> !entry.getIsDeleted()), FieldSelection.ALL);
             writeObjects(json, "deletes", filterList(page.entries(), StoredDocument::getIsDeleted), entry -> {
                 DocumentWriter.writeUtf8Property(json, "id", entry.getId());
                 json.writeNumberProperty("version", entry.getVersion());

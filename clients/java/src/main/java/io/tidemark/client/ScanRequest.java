@@ -1,11 +1,8 @@
 package io.tidemark.client;
 
-import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import org.jspecify.annotations.Nullable;
 
 /** A read of a whole collection at one snapshot. Null fields take the server's defaults. */
-// With snapshot_ts first, a broker could take the request for that of an earlier export, and add a text beside texts.
-@JsonPropertyOrder({"limit", "timeoutMs", "minTs", "snapshotTs", "cursor"})
 public record ScanRequest(
         @Nullable Long minTs,
         @Nullable Long snapshotTs,

@@ -5,7 +5,6 @@ import io.tidemark.broker.http.JsonRoute;
 import io.tidemark.broker.http.Method;
 import io.tidemark.broker.http.ParsedRequestSizes;
 import io.tidemark.broker.json.JsonBody;
-import io.tidemark.broker.json.LegacyCommands;
 import io.tidemark.broker.json.Responses;
 import io.tidemark.broker.search.DocumentService;
 import io.tidemark.broker.search.GetRequest;
@@ -46,11 +45,8 @@ public record SearchRoutes(SearchService searches, DocumentService documents) {
 
     private JsonBody scanCollection(Exchange exchange) {
         String name = exchange.getCollectionName();
-        byte[] body = exchange.readBody();
-        ScanRequest request = ReadParser.parseScan(body);
-        return Responses.describeScan(
-                documents.scanCollection(
-                        name, request, exchange.createDeadline(request.timeoutMs()), exchange.memory()),
-                LegacyCommands.isExportScan(body));
+        ScanRequest request = ReadParser.parseScan(exchange.readBody());
+        return Responses.describeScan(documents.scanCollection(
+                name, request, exchange.createDeadline(request.timeoutMs()), exchange.memory()));
     }
 }

@@ -4,7 +4,6 @@ import io.tidemark.api.Limits;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.Operation;
-import io.tidemark.api.proto.VersionUnit;
 import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.http.BodyParser;
@@ -14,7 +13,6 @@ import io.tidemark.broker.http.Method;
 import io.tidemark.broker.http.ParsedRequestSizes;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.JsonInput;
-import io.tidemark.broker.json.LegacyCommands;
 import io.tidemark.broker.json.Responses;
 import io.tidemark.broker.search.DocumentService;
 import io.tidemark.broker.write.PatchGuard;
@@ -55,16 +53,6 @@ public record WriteRoutes(
         OptionalLong ifCommitTs = exchange.getIntegerParameter("if_commit_ts", 0, JsonInput.MAX_TIMESTAMP);
         OptionalLong ifIdentityTs = exchange.getIntegerParameter("if_identity_ts", 0, JsonInput.MAX_TIMESTAMP);
         byte[] body = exchange.readBody();
-        if (commitDeadlineTs.isEmpty()
-                && LegacyCommands.isImportLease(body)
-                && collections
-                                .getCurrentCollection(name, exchange.createDefaultDeadline())
-                                .getVersionUnit()
-                        == VersionUnit.MICROSECONDS) {
-            throw JsonInput.createFailure(
-                    "This is the first write of an import of release 0.5.0, which would count dates in milliseconds, but"
-                            + " the collection's version_unit is microseconds; upgrade the command, or send commit_deadline_ts");
-        }
         // The timeout starts after the upload, so that a slow link cannot use it up.
         long arrivalNanos = System.nanoTime();
         BodyParser<WriteRequest> parser = new BodyParser<>(

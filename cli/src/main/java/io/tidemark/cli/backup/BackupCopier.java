@@ -66,12 +66,14 @@ public final class BackupCopier {
     private final Map<String, String> sourceDefects = new ConcurrentHashMap<>();
     private final LongAdder copiedObjectCount = new LongAdder();
     private final LongAdder copiedBytes = new LongAdder();
+    private volatile boolean trustsSizes;
 
     public BackupCopier(ObjectStore source, BackupLocation target, Options options, Consumer<String> messages) {
         this.source = source;
         this.target = target;
         this.options = options;
         this.messages = messages;
+        this.trustsSizes = options.verification() == Verification.NEW;
     }
 
     /** @param retention that of {@code --keep}, which is carried out before the commit if the location accepts no more */
@@ -118,6 +120,11 @@ public final class BackupCopier {
         if (committed.isEmpty()) {
             return Optional.empty();
         }
+        if (trustsSizes && !new Result(committed.get(), 0, 0, Map.of()).isComplete()) {
+            // The expiry keeps the last intact backup of what this one lacks, so it must know which is intact.
+            trustsSizes = false;
+            finishedKeys.clear();
+        }
         var _ = transferObjects(target.listEarlierObjects());
         return Optional.of(
                 new Result(committed.get(), copiedObjectCount.sum(), copiedBytes.sum(), Map.copyOf(sourceDefects)));
@@ -151,8 +158,7 @@ public final class BackupCopier {
     }
 
     private void transferObject(SegmentObject object) throws IOException {
-        boolean isTrusted =
-                options.verification() == Verification.NEW && target.wasVerified(object) && target.hadObject(object);
+        boolean isTrusted = trustsSizes && target.wasVerified(object) && target.hadObject(object);
         Optional<String> sourceDefect = Optional.empty();
         // An overlapping run may have copied the object since the listing.
         if (!isTrusted && findDefect(target.getStore(), object).isPresent()) {

@@ -212,6 +212,22 @@ class BackupCopierTest {
         assertThat(problems).isEmpty();
     }
 
+    @Test
+    void anIncompleteRunReadsTheBackupThatItKeepsWhateverTheVerification() throws Exception {
+        replaceSegments(1, 2);
+        String intactKey = runBackup(target, UNLIMITED).checkpoint().key();
+        replaceSegments(1, 4);
+        runBackup(target, UNLIMITED);
+        damageObject(targetDirectory.resolve(formatKey(4)), "corrupt");
+        replaceSegments(1, 6);
+        damageObject(sourceDirectory.resolve(formatKey(6)), "missing");
+        verification = Verification.NEW;
+
+        runBackup(target, Duration.ZERO);
+
+        assertThat(Checkpoints.listKeys(target)).contains(intactKey);
+    }
+
     /** The collection had the id 3 and the name {@code former}. Release 0.6.0 recorded no sources of a reindex. */
     @ParameterizedTest
     @CsvSource({"true, false", "false, false", "true, true"})

@@ -83,18 +83,18 @@ class LogCompletenessTest {
     @Test
     void emptiedMemberThatRestartsDuringItsCopyStillRefusesAnExclusion() throws IOException {
         try (RaftGroupFixture group = new RaftGroupFixture(root)) {
-            group.appendValue("first");
+            // Fills the copy's first request. The limited disk has space for that, but not for the second.
+            group.appendValue("first" + " ".repeat(3 << 20));
             group.appendValue("large" + " ".repeat(RaftMember.LOG_SEGMENT_BYTES));
             group.waitForValues(1, "first", "large");
             group.waitForLiveMembers();
             group.stopNode(1);
             group.deleteDisk(1);
             AtomicBoolean isCopyLimited = new AtomicBoolean(true);
-            DiskSpace disk =
-                    new DiskSpace(() -> isCopyLimited.get() && hasEntries(group, 1) ? 0 : 1L << 30, 1L << 30, 64 << 20);
+            DiskSpace disk = new DiskSpace(() -> isCopyLimited.get() ? 7L << 20 : 1L << 30, 1L << 30, 0);
             DiskLimits.registerDirectory(group.getDirectory(1), disk, new ReserveFile(root.resolve("reserve"), disk));
             group.startNode(1);
-            AWAIT.alias("a part of the log").until(() -> hasEntries(group, 1));
+            group.waitForValues(1, "first");
             group.stopNodes();
             isCopyLimited.set(false);
 
@@ -112,11 +112,6 @@ class LogCompletenessTest {
             assertThat(response.getGroupNamesList()).containsExactly("test");
             assertThat(response.getIncompleteGroupNamesList()).isEmpty();
         }
-    }
-
-    private static boolean hasEntries(RaftGroupFixture group, int index) {
-        return group.nodes[index] != null
-                && group.getRatisMember(index).getStatus().getLastEntryIndex() >= 0;
     }
 
     /** With {@code isSegmentClosed}, each member moves its directory aside. Otherwise it truncates the entry. */

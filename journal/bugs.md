@@ -7,35 +7,32 @@ and D numbers are disagreements between documents.
 
 | Bug | Test | Journal |
 |---|---|---|
-| `n1_rollback_during_garbage_collection` | `StoreFaultSimulationTest` | [entry](bugs/n1-rollback-during-garbage-collection.md) |
+| `n1_rollback_during_garbage_collection`, the rest: S3 | `StoreFaultSimulationTest` | [entry](bugs/n1-rollback-during-garbage-collection.md) |
+| `n2_loaded_rows_not_repaired`, the rest of N2 | `known-bugs/n2_loaded_rows_not_repaired.py` | [entry](bugs/n2-loaded-rows-not-repaired.md) |
+| N9: a tight delay shortens the copy hold | `ErasureSettingsTest` | [entry](bugs/n9-tight-delay-shortens-copy-hold.md) |
 | `n6_delayed_http_request_undoes_later_ones`, the rest: a proxy holds a request with its connection open | `LateRequestTest` | [entry](bugs/n6-delayed-http-request-undoes-later-ones.md) |
-| `previous_release_exports_empty_texts` | `ClientCommandsTest` | [entry](bugs/previous-release-exports-empty-texts.md) |
-| `n10_salvage_forgets_versions`; it is no longer silent | `known-bugs/n10_salvage_forgets_versions.py` | [entry](bugs/n10-salvage-forgets-versions.md) |
+| `previous_release_exports_empty_texts`; a fix was removed | `ClientCommandsTest`, `LegacyCommandsTest` | [entry](bugs/previous-release-exports-empty-texts.md) |
+| N15: a byte changes in RAM | `ResidentFileTest` | [entry](bugs/n15-resident-block-changes-in-ram.md) |
 | `n17_restore_repeats_timestamps`, the rest: a bare timestamp after a reboot | `ClockFailoverTest` | [entry](bugs/n17-restore-repeats-timestamps.md) |
 | `n19_vector_pages_omit_documents` | `VectorSearchTest` | [entry](bugs/n19-vector-pages-omit-documents.md) |
 | `n21_cursor_outlives_restart`, the rest: an outage with a reboot | `ClockFailoverTest` | [entry](bugs/n21-cursor-outlives-restart.md) |
-| `n32_restart_beside_lost_member_stops_writes`, [`n55_restart_during_replacement_waits_for_silent_node`](bugs/n55-restart-during-replacement-waits-for-silent-node.md) and [`replacement_stalls_after_restart`](bugs/replacement-stalls-after-restart.md); a fix lost data and was removed | `RestartBesideLostMemberTest` | [entry](bugs/n32-restart-beside-lost-member-stops-writes.md) |
-| `import_advice_keeps_misread_rows`, the rest: a pipe; also [`version_unit_advice_follows_writes`](bugs/version-unit-advice-follows-writes.md) | `ClientCommandsTest` | [entry](bugs/import-advice-keeps-misread-rows.md) |
-| `recover_refuses_collection_published_during_pause`, the rest: a backlog | `CheckpointWriterTest` | [entry](bugs/recover-refuses-collection-published-during-pause.md) |
-| `closed_pipeline_starts_write` and `reused_probe_starts_write` | `PipelinedChangeTest` | [entry](bugs/closed-pipeline-starts-write.md) |
-| `resumed_import_restores_removed_attribute` | `VersionedImportTest` | [entry](bugs/resumed-import-restores-removed-attribute.md) |
-| `n56_failover_on_slow_disks` | `StorageSyncTest` | [entry](bugs/n56-failover-on-slow-disks.md) |
+| `n32_restart_beside_lost_member_stops_writes` and [`replacement_stalls_after_restart`](bugs/replacement-stalls-after-restart.md); a fix of each was removed | `RestartBesideLostMemberTest` | [entry](bugs/n32-restart-beside-lost-member-stops-writes.md) |
+| `n56_failover_on_slow_disks`, the rest | `StorageSyncTest` | [entry](bugs/n56-failover-on-slow-disks.md) |
 | K35, and the rest of `n27_lost_segment_stops_erasure`: a lost segment delays erasure | `DamageRecordsTest` | [entry](bugs/k35-lost-segment-delays-erasure.md) |
 | K23, the rest: an earlier release's segment that is lost before its rewrite; no fix is possible | `LostSegmentTest` | [entry](bugs/lost-segment-refuses-later-collections.md) |
 | K36, the rest: earlier releases' uploads on a server that does not list them; no fix is possible | `S3FaultTest` | [entry](bugs/k36-garbage-collection-misses-objects.md) |
-| K42, the rest, or `n36_paused_shard_stalls_other_collections`: readers wait for a paused shard | `SlowLinkTest` | [entry](bugs/k42-paused-shard.md) |
+| K42, the rest, or `n36_paused_shard_stalls_other_collections`: readers wait for a paused shard | `SlowLinkTest` | [entry](bugs/n36-paused-shard-stalls-other-collections.md) |
 | K57, the rest: other collections' writes end the pinned feed of a collection with writes | `ErasuresTest` | [entry](bugs/k57-other-writes-end-pinned-feed.md) |
 | K46: a new cluster lacks its later capacity | `NewClusterTest` | [entry](bugs/r2-new-cluster.md) |
 | K48: latency in overload; the test covers writes, and a fix was reverted | `WriteCreditsTest` | [entry](bugs/k48-commit-latency-in-overload.md) |
 | `purge_fills_disk_and_stops_writes`, the rest: a partition that is larger than the space above the minimum | `RewriteAdmissionTest` | [entry](bugs/purge-fills-disk.md) |
-| Queries with permits bypass a merger's quota | `MergerBacklogTest` | [entry](bugs/received-results-exhaust-broker.md) |
 | `n50_mixed_batch_waits_for_first_collection`: a mixed batch counts as its first collection's upload; also [`mixed_batch_uploads_refuse_scan`](bugs/mixed-batch-uploads-refuse-scan.md) | `BatchUploadTest` | [entry](bugs/batch-uploads-share-one-quota.md) |
 | K51: an import delays other searches | `SearchBesideImportTest` | [entry](bugs/k51-import-delays-searches.md) |
 | K50, the rest, or `n51_slow_download_refuses_large_response`: very large responses in a heap below 1 GiB | `MemoryBudgetTest` | [entry](bugs/k50-shared-response-memory.md) |
 | `low_capacity_lasts_until_expiry`, `slow_reads_shrink_limit` and `sudden_load_outruns_limit`; a fix was reverted | `CapacityMeasurementTest` | [entry](load-rule.md#a-capacity-that-must-be-confirmed) |
-| `waiting_results_hold_permit`, the rest: a reader that stalls before the repeated query | `WaitingSearchPermitTest` | [entry](bugs/waiting-results-hold-permit.md) |
-| `returned_indexer_stops_flushes`, the rest: two indexers with one name and one address | `IndexerTest` | [entry](bugs/returned-indexer-stops-flushes.md) |
 | K39's scenario, R3, K40, K69: refusals and latency near capacity | `AvailabilityTest` | [entry](scenario-runs-of-0.5.0.md) |
+
+[N8, N13, N14 and N16](bugs/limits-of-clocks-and-copies.md) have no test. [N22 to N30](security-limits.md) are judged in one file.
 
 ## Not reproduced
 
@@ -68,6 +65,7 @@ The entry of a bug that is fixed in part says what remains. [Open leads](open-le
 | [answers/python_iterator_ends_after_error](bugs/python-iterator-ends-after-error.md) | `test_transport.py` |
 | [answers/typos_embed_uncorrected_word](bugs/typos-embed-uncorrected-word.md) | `TextMatchingTest` |
 | [answers/typos_ignore_minor_variant](bugs/typos-ignore-minor-variant.md) | `TextMatchingTest` |
+| [backup/n10_salvage_forgets_versions](bugs/n10-salvage-forgets-versions.md), by a refusal | `SalvageTest` |
 | [backup/n27_lost_segment_stops_erasure](bugs/n27-lost-segment-stops-erasure.md), in part | `StoreFaultSimulationTest` |
 | [backup/n2_reindexed_rows_not_repaired](bugs/n2-reindexed-rows-not-repaired.md), in part | `StoreFaultSimulationTest` |
 | [backup/n34_lost_object_fails_every_backup](bugs/n34-lost-object-fails-every-backup.md) | `BackupCopierTest` |
@@ -132,6 +130,7 @@ The entry of a bug that is fixed in part says what remains. [Open leads](open-le
 | [log/failed_fsync_loses_replicated_log](bugs/failed-fsync-loses-replicated-log.md) | `FailedFsyncTest`, `LogCompletenessTest` |
 | [log/full_disk_stops_process](bugs/full-disk-stops-process.md) | `FullDiskRecoveryTest` |
 | [log/n3_dev_controller_damage_loses_writes](bugs/n3-dev-controller-damage-loses-writes.md) | `LogCompletenessTest` |
+| [log/n55_restart_during_replacement_waits_for_silent_node](bugs/n55-restart-during-replacement-waits-for-silent-node.md) | `MembershipChangeTest` |
 | [log/n7_exclude_member_overwrites_last_copy](bugs/n7-exclude-member-overwrites-last-copy.md) | `LogCompletenessTest` |
 | [log/replaced_sole_member_discards_log](bugs/replaced-sole-member-discards-log.md) | `LogCompletenessTest` |
 | [log/sole_member_replacement_stops_writes](bugs/sole-member-replacement-stops-writes.md) | `GroupCoordinatorTest` |
@@ -178,7 +177,7 @@ Many of these are faults of the fixes above, and were never released.
 | [erasure_rewrites_dropped_rows_in_loop](bugs/erasure-rewrites-dropped-rows-in-loop.md) | `StoreFaultSimulationTest`, `CatalogHistoryTest` |
 | [half_closed_batch_refuses_write](bugs/half-closed-batch-refuses-write.md) | `LateRequestTest` |
 | [held_heartbeat_publishes_ended_load](bugs/held-heartbeat-publishes-ended-load.md) | `BulkLoadsTest`, `RecoveryPublicationTest` |
-| [import_advice_keeps_misread_rows](bugs/import-advice-keeps-misread-rows.md), in part | `ClientCommandsTest` |
+| [import_advice_keeps_misread_rows](bugs/import-advice-keeps-misread-rows.md) | `ClientCommandsTest` |
 | [keep_deletes_backup_of_reindexed_collection](bugs/keep-deletes-backup-of-reindexed-collection.md) | `BackupCopierTest` |
 | [parsed_phrases_exhaust_broker](bugs/parsed-phrases-exhaust-broker.md) | `ParsedRequestSizesTest` |
 | [pipelined_write_ignores_pause](bugs/pipelined-write-ignores-pause.md) | `PipelinedChangeTest` |
@@ -204,13 +203,66 @@ Many of these are faults of the fixes above, and were never released.
 | [superseded_process_renews_restart_proof](bugs/superseded-process-renews-restart-proof.md) | `RecoveryTest` |
 | [unknown_writes_bypass_credits](bugs/unknown-writes-bypass-credits.md) | `UnknownWriteCreditsTest`, `WriteCreditsTest` |
 | [unknown_writes_delay_failover](bugs/unknown-writes-delay-failover.md) | `LogWriterTest`, `UnknownWriteCreditsTest` |
-| [version_unit_advice_follows_writes](bugs/version-unit-advice-follows-writes.md), in part | `CommandOutcomeTest` |
+| [version_unit_advice_follows_writes](bugs/version-unit-advice-follows-writes.md) | `CommandOutcomeTest` |
 | [import_restores_removed_attribute](bugs/import-restores-removed-attribute.md) | `VersionedImportTest` |
 | [import_splits_grouped_number](bugs/import-splits-grouped-number.md) | `AttributeColumnTest` |
 | [blocked_key_file_stops_searches](bugs/blocked-key-file-stops-searches.md) | `SecureClusterTest` |
 | [blocked_log_prevents_halt](bugs/blocked-log-prevents-halt.md) | `ProcessExitTest` |
 | [periodic_task_ends_silently](bugs/periodic-task-ends-silently.md) | `PeriodicTasksTest` |
 | [signal_stops_node_silently](bugs/signal-stops-node-silently.md) | `ProcessExitTest`, `NodeExitTest` |
+| [broker_alert_matches_monitor_job](bugs/broker-alert-matches-monitor-job.md) | `alerts-test.yml` |
+| [bulk_load_mixes_replaced_file](bugs/bulk-load-mixes-replaced-file.md) | `FileInputTest` |
+| [caching_proxy_serves_old_collection](bugs/caching-proxy-serves-old-collection.md) | `RequestFramingTest` |
+| [client_keeps_future_min_ts](bugs/client-keeps-future-min-ts.md) | `RestoredHistoryTest`, `TidemarkClientTest` |
+| [closed_pipeline_starts_write](bugs/closed-pipeline-starts-write.md) | `PipelinedChangeTest`, `TlsCloseTest`, `RequestFramingTest` |
+| [collection_takes_all_json_parsers](bugs/collection-takes-all-json-parsers.md) | `LargeRequestParserTest` |
+| [console_rechecks_fields_after_failed_listing](bugs/console-rechecks-fields-after-failed-listing.md) | `keys.test.js` |
+| [embedding_runbook_revives_deletes](bugs/embedding-runbook-revives-deletes.md) | None; the fault was in the manual |
+| [emptied_member_forgets_its_loss](bugs/emptied-member-forgets-its-loss.md) | `LogCompletenessTest` |
+| [foreign_controllers_advise_exclusion](bugs/foreign-controllers-advise-exclusion.md) | `PeerPollerTest` |
+| [full_backup_location_stays_full](bugs/full-backup-location-stays-full.md) | `BackupCopierTest` |
+| [full_disk_message_names_no_file](bugs/full-disk-message-names-no-file.md) | `ClusterIdFileTest` |
+| [idle_checkpoint_skips_writes](bugs/idle-checkpoint-skips-writes.md) | `CheckpointRepairTest` |
+| [import_repeats_batch_after_reindex](bugs/import-repeats-batch-after-reindex.md) | `VersionedImportTest` |
+| [input_skipped_or_misread](bugs/input-skipped-or-misread.md) | `InputFormatsTest`, `VersionedImportTest` |
+| [interrupted_delete_cannot_continue](bugs/interrupted-delete-cannot-continue.md) | `ConditionalWriteTest` |
+| [kubernetes_rollout_stops_second_log_node](bugs/kubernetes-rollout-stops-second-log-node.md) | `deploy/test` |
+| [lagging_member_advises_recover](bugs/lagging-member-advises-recover.md) | `RecoveryAdviceTest` |
+| [large_filter_refuses_other_collections](bugs/large-filter-refuses-other-collections.md) | `FairCallQueueTest`, `LargestRequestsTest`, `LimitsTest` |
+| [late_void_batch_enters_log_after_purge](bugs/late-void-batch-enters-log-after-purge.md) | `ShardMemberTest` |
+| [locked_directory_behind_link](bugs/locked-directory-behind-link.md) | `LockedDirectoriesTest` |
+| [long_phrases_fill_reader_heap](bugs/long-phrases-fill-reader-heap.md) | `PhraseMatcherSizeTest`, `PhraseMatcherTest`, `ConditionalSearchTest` |
+| [many_brokers_fill_backlog](bugs/many-brokers-fill-backlog.md) | `CollectionBacklogTest` |
+| [n28_delay_without_time_for_erasure](bugs/n28-delay-without-time-for-erasure.md) | `ErasureSettingsTest` |
+| [n28_reindex_restarts_erasure_delay](bugs/n28-reindex-restarts-erasure-delay.md) | `ErasuresTest` |
+| [normalization_expands_queries](bugs/normalization-expands-queries.md) | `ParsedRequestSizesTest`, `CollectionBacklogTest` |
+| [outdated_patch_refuses_request](bugs/outdated-patch-refuses-request.md) | `PatchGuardTest` |
+| [partial_request_in_sealed_head](bugs/partial-request-in-sealed-head.md) | `PartialRequestTest` |
+| [patch_credits_omit_content](bugs/patch-credits-omit-content.md) | `PatchGuardTest`, `CollectionBacklogTest` |
+| [patches_after_upsert_stall_reader](bugs/patches-after-upsert-stall-reader.md) | `CollectionBacklogTest` |
+| [permits_bypass_merger_quota](bugs/permits-bypass-merger-quota.md) | `MergerBacklogTest` |
+| [proxies_mislead_clients](bugs/proxies-mislead-clients.md) | `ProxyTest`, `test_proxy.py` |
+| [purge_forgets_drop_of_later_purge](bugs/purge-forgets-drop-of-later-purge.md) | `ErasuresTest` |
+| [purge_misses_original_of_cloned_disk](bugs/purge-misses-original-of-cloned-disk.md) | `DirectoryIdTest`, `ErasuresTest` |
+| [purge_misses_undrained_node](bugs/purge-misses-undrained-node.md) | `ErasuresTest` |
+| [purge_misses_upload_of_killed_node](bugs/purge-misses-upload-of-killed-node.md) | `ErasuresTest` |
+| [reconnected_broker_loses_writes](bugs/reconnected-broker-loses-writes.md) | `LogWriterTest` |
+| [recurring_pauses_refuse_changes](bugs/recurring-pauses-refuse-changes.md) | `DelayGuardTest` |
+| [replace_member_ends_at_unknown_outcome](bugs/replace-member-ends-at-unknown-outcome.md) | `ReplaceMemberCommandTest` |
+| [restored_copy_loses_live_segments](bugs/restored-copy-loses-live-segments.md) | `StoreFaultSimulationTest`, `DamageHoldTest` |
+| [resumed_import_restores_removed_attribute](bugs/resumed-import-restores-removed-attribute.md) | `VersionedImportTest` |
+| [reverted_leader_keeps_its_epoch](bugs/reverted-leader-keeps-its-epoch.md) | `ClockFailoverTest` |
+| [search_rounds_interval_bounds](bugs/search-rounds-interval-bounds.md) | `CommandOutcomeTest` |
+| [snapshot_ts_selects_incomplete_checkpoint](bugs/snapshot-ts-selects-incomplete-checkpoint.md) | `RecoverySourceTest` |
+| [split_export_cannot_be_loaded](bugs/split-export-cannot-be-loaded.md) | `InputFormatsTest` |
+| [superseded_process_acknowledges](bugs/superseded-process-acknowledges.md) | `SupersededRunTest` |
+| [swallowed_failures_audit](bugs/swallowed-failures-audit.md) | `UnassignedCacheCleanerTest`, `SystemSchedulerTest`, `EventLoopTest`, `LogRangeReaderTest` |
+| [two_loads_share_load_ts](bugs/two-loads-share-load-ts.md) | `LocalViewTest` |
+| [typos_block_appends](bugs/typos-block-appends.md) | `HeadBlockTest` |
+| [undeleted_objects_fill_controller_heap](bugs/undeleted-objects-fill-controller-heap.md) | `ControllerStateTest` |
+| [uptime_expires_young_cursors](bugs/uptime-expires-young-cursors.md) | `UptimeClockTest` |
+| [verify_new_keeps_damaged_backup](bugs/verify-new-keeps-damaged-backup.md) | `BackupCopierTest` |
+| [wait_healthy_skips_drained_log_node](bugs/wait-healthy-skips-drained-log-node.md) | `ClusterHealthTest` |
 | [Console V1](bugs/console-v1-data-outlives-key.md) | `keys.test.js` |
 | [Console V2](bugs/console-v2-unchecked-field-returns.md) | `console.test.js` |
 | [Console V3](bugs/console-v3-values-differ.md) | `console.test.js` |

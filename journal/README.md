@@ -156,7 +156,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## Testing
 
 - [Random faults on real machines](fault-testing.md)
-- [An independent history check of 0.6.0](history-check.md)
+- [Independent history checks](history-check.md)
+- [A second reading of the changed tests of 0.7.0](second-reading-of-tests-in-0.7.0.md)
 - [Open leads of the testers](open-leads.md), and [the results of those in the log](log-leads.md)
 - [Contradictions between the documents of 0.6.0](document-contradictions.md)
 - [Fault runs of releases 0.1.0 to 0.4.0](fault-runs-before-0.5.0.md)

@@ -1,13 +1,11 @@
-# An independent history check of 0.6.0
+# Independent history checks
+
+`benchmarks/history` is now [the second checker](#the-second-checker). The sections before that describe the first, with its options, on 0.6.0.
 
 ## Problem
 
 `reindex` and `set-partitions` had no fault test, and `verify` does not run the operator's commands. A tester who wrote none of the product
 built a second client and reference from the manual alone: `benchmarks/history`, in Python with NumPy.
-
-```sh
-benchmarks/history/run /tmp/history    # about 15 minutes; --help lists the options of the runs below
-```
 
 ## Promises
 
@@ -24,7 +22,7 @@ benchmarks/history/run /tmp/history    # about 15 minutes; --help lists the opti
 | `backup.md`, `bulk-load.md` | A backup has every earlier write. A recovered or loaded collection is whole or absent. | A scan and 25 searches of it |
 | `search.md`, `cli.md` | Typos, synonyms, boosts and collapse; `delete` removes only versions that matched, and all unchanged ones. | The reference; the command's writes from the feed |
 
-P9 to P11, highlights, text fields, TLS and S3 are not in the histories. Nor are power losses and network partitions; see [fault-testing.md](fault-testing.md).
+P9 to P11, highlights, text fields, TLS and S3 were not in these histories. Nor were power losses and network partitions; see [fault-testing.md](fault-testing.md).
 
 ## Method
 
@@ -96,3 +94,48 @@ The check's own allowance for timestamps that a restart skips had a second reade
 | `DamagedStoreTest`, `SearchSemanticsTest`, `DocumentationExamplesTest` | As strict. Their changed expectations follow documented changes. |
 | `HighlightChecker` of `verify` | As strict: it also accepts a match that is exactly a run of query tokens in its ASCII context. |
 | `UpgradeTest` | As strict, except that it ignores the `through_ts` of an empty feed page, which moves with time. |
+
+## The second checker
+
+The independent tester of the core extended the first checker, and that version replaced it.
+
+```sh
+benchmarks/history/run DIR           # faults for 5 minutes; --help lists the options
+benchmarks/history/self_test.py DIR  # corrupts the history in 23 ways, and expects each to be reported
+```
+
+| Part | What it adds |
+|---|---|
+| Cluster | TLS with an API key; MinIO behind a proxy, or a directory; separate roles, four combined nodes, or `dev`; frequent erasures |
+| Faults | Several at once. Power losses, which shut down a node's ext4 without a journal flush; old disks; one-way and two-way network cuts; failed, stalled and late S3 requests; `EIO` and `ENOSPC` through `strace`; dead and full disks; deleted lock files; `exclude-member`. With `--faults`: `replace-member` and clock steps. |
+| Requests | Text fields, vector patches, large documents, non-ASCII text, highlights, pins beyond both retentions, `replace`, and patches at the limits |
+| Checks | P9, by searching the store and all disks for a purged word. P10, by starting a node on another cluster's disk or store. Afterwards the cluster must be healthy within 120 s, flush all partitions and complete its purges. |
+| Only counted | P8's gaps and rejoin times, and P11's refusals, because they depend on spare cores |
+
+A fault that needs root, `strace` or another option is skipped by name. Without `TIDEMARK_MINIO`, the store is a directory.
+
+These parts of the first checker were missing from the tester's version, and were kept: `delete --filter` against the reference; a repeated `PUT` after `set-partitions`; reindexes that are killed, or struck in their
+catch-up or write hold; deleted and truncated objects; kills of a role or of all nodes; commands that must succeed without faults; and that only a fault may skip timestamps. That last rule is wider than before: any
+fault near the skipped range counts, because a network cut or a clock step also causes a skip. The tester's version ignored all but the last write with one marker; each final write now has its own.
+
+### Runs
+
+The tester ran 13 histories of 0.6.0, with 57,496 acknowledged writes and 560 faults. Their only violation was `small_integers_drop_concurrent_patch`, whose trigger is now always included.
+These are its runs of a development build of 0.7.0, and two of the merged checker. All used four cores.
+
+| Seed | Topology | Store | TLS | Faults | Acknowledged writes | Checked reads | Faults |
+|---|---|---|---|---|--:|--:|--:|
+| 201 | Combined | S3 | No | Processes, power, network and store | 5,380 | 9,822 | 29 |
+| 202 | Separate | Directory | No | Disk errors | 13,802 | 22,321 | 66 |
+| 203 | Separate | Directory | No | Replacements, exclusions, clock steps, network, pauses | 8,543 | 16,500 | 72 |
+| 204 | Separate | S3 | Yes | Outages of up to 70 s, with both retentions at 12 s | 5,715 | 9,900 | 45 |
+| 205 | Combined | Directory | Yes | Failed fsyncs, dead disks, exclusions, power losses | 4,000 | 6,615 | 46 |
+| 301, merged | Combined | S3 | Yes | The default list | 4,151 | 6,480 | 14 |
+| 302, merged | Combined | Directory | No | `--unprivileged`: damaged objects, pauses, restarts in a switch | 4,418 | 6,490 | 11 |
+
+None had a violation. Run 201 first reported 18 skipped `min_ts` values, which the manual permits. In run 204, a purge completed while the injector restored an old disk with its word; the later check of the disks passed.
+The tester's runs had 6 exclusions, 4 replacements and 9 common clock steps of 70 to 4,000 s. The self-test reported 22 of 22 corruptions of run 205, and 23 of 23 of run 301.
+
+The tester found `reconnected_broker_loses_writes` by reading. No history shows it, because it needs an outage of `log_retention` and 5 minutes.
+
+**Not covered.** The self-test plants nothing for highlights, P10 or liveness. The merged checker has not run exclusions, replacements, clock steps, or the separate and `dev` topologies, and run 302 was started by root.

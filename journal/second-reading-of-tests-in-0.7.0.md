@@ -1,0 +1,73 @@
+# A second reading of changed tests in 0.7.0
+
+The reader wrote none of these tests or changes. "As strict" means that the test still fails for every defect that it was written for. Verdicts come from reading the diffs, unless a run is named.
+
+## Tests that were weakened before 0.7.0
+
+| Id | Test and change | Verdict |
+|---|---|---|
+| N64 | `pinned-cursors` sets `log_retention=2m`. | **Weaker.** Its disk gate says nothing about the default, and a pass must be reported with that setting. |
+| N65 | `delta-backlog` and `overload` passed with assumed goodputs. | The scenarios did not change, but those passes are no evidence: a low assumed goodput lowers the load. |
+| N66 | `OpenFileDamageTest`, `c529a8b8` | The tests of modification times are replaced as strictly: a changed file must now give the right answer or a refusal, before and after eviction. **The test of RAM was lost, and is restored** as the expected failure `ResidentFileTest.readDetectsAByteThatChangedInMemory`. |
+| N67 | `VectorWidthTest`, `b1e7efd2` | As strict. The checksum compares SIMD widths, and never judged recall. But `VectorSearchTest`'s recall gate had lost its case of 100 partitions in `7b5ddd0b`. **It is restored**, with one of 200; both pass. |
+| N68 | `LimitsTest`, `4aaaa605` | Stricter. The full run's batches already had 10 s; one of facets now has the longest timeout. Before, every request of a batch could fail, and now one must succeed. The neighbour, which P11 is about, has the default timeout. `bin/test` always passes `tidemark.fullLimits`. |
+| N69 | `UpgradeTest`, `30fa567f` and `447ddccd` | Sorted cursors from before 0.5.0 must expire, which P5 allows, while continuing could repeat hits. Later ones must continue. **The check of `through_ts` is restored** as a range: at least the recorded value, and at most `latest_ts`. It passes for all five releases. |
+| N70 | `HighlighterTest`, `d63bb181` | Weaker than needed: one fast run of five passed it. **It now judges the median.** Five runs took 4.7 to 5.4 ms of the 20 allowed. The first run alone would measure class loading. |
+| N71 | `MergePolicyTest`, `b8967811` | The limit is a design parameter, and no promise. It is still 9 below 4M rows, and a new case bounds the mean at 10. The cost to queries is still unmeasured. |
+| N71 | `ReadQueueTest` | **Weaker, with the product:** an excess write is refused where it used to wait. The first check also moved from 400 to 600 ms. The bounds on started writes, and the other collection's freedom, are unchanged. |
+| N72 | `ControllerClusterTest`, `b9205f69` | As strict for P8, which covers one fault. A new member cannot be told from one that lost its disk, so it must not vote before both others have replied. A new group therefore tolerates no loss until all members have joined. |
+| N73 | `HighlightChecker`, `200511bd` | As strict. The new alternative accepts only a match whose two bounds equal the reference's, and `HighlightCheckerTest` has rejected cases. |
+| N73 | Skipped timestamps in `benchmarks/history` | As strict as the manual. A skip needs a fault, no pin, and no acknowledged write or served snapshot in its range. |
+| N73 | `StoreFaultSimulationTest` after seed 191 | As strict: a checkpoint that has the damaged segment cannot repair it. `RecoveryChecker` now also recovers from the checkpoints around each garbage collection. Seed 191 passes, but no longer gives the same history. |
+| N74 | The capacity tests | Each is an intermittent expected failure, so **none can fail for latency**, and the skip hides nothing more. They do fail for errors that load does not explain. The tests at low load allow no failure. |
+| N75 | Four scripts that need deleted procedures | They cannot be restored. `SegmentLossTest` has the two cases that [an earlier reader](history-check.md#second-reading-of-changed-tests) found missing. |
+| N76 | The histories' omissions | [TLS, S3, network cuts, power losses, P9, P10 and kills during loads are now in them](history-check.md#the-second-checker). P11 is counted, not judged. Kubernetes, systemd and AWS are still not run. |
+
+**N15, a byte that changes in RAM.** The answer is wrong, so P2 holds only through its stated limit, which 0.6.0 added. No promise of 0.6.0 is broken, but that release protects less than 0.5.0.
+It [stays open](bugs/n15-resident-block-changes-in-ram.md).
+
+**N20, lower recall.** No promise is broken. P2 lets an approximate search miss neighbours, and every recorded figure meets the gates of 0.95 at 10 and 0.90 at 100. Rank 1,000 has no gate, and `scoring.md` states its 0.81.
+What remains: no test would notice another fall above the gates. On 200 small partitions, `VectorSearchTest` measures 0.998 at 100 without inverted lists and 0.928 with them, so it does not reproduce the 0.974 of a million documents.
+
+## Tests that depend on timing, and `e161b4bc`
+
+| Test | Verdict |
+|---|---|
+| `AvailabilityTest`'s capacity cases, `NewClusterTest`, `SearchBesideImportTest`, `SlowLinkTest` | Stricter: no answer at all, or an unrelated error, now fails the build. The import test also fails for one refusal, which other clusters on its cores could cause. |
+| The CPU share, the four `...FailsNoRequest` methods, and the first searches of a new cluster | Their limits stay. They and the import test [now run alone](test-suites.md#a-phase-for-tests-that-measure-cpu-time), and passed one such run on four cores. Other programs on the machine can still fail them. |
+| `LostSegmentTest`, 60 s in place of 5 s | As strict for its bug, a refusal that never ends. The 5 s were no promise. |
+| Timeouts of 15 minutes a test and an hour a fork | They weaken nothing. The whole cluster suite took 13 to 14 minutes on 32 cores. Its one fork on a small machine may need more than the hour; that was not measured. |
+
+## Tests that changed after `2648ee99`
+
+Most changes add cases, follow a signature, or remove an `@ExpectedFailure`. These change an expectation.
+
+| Test | Verdict |
+|---|---|
+| `LateRequestTest` | It had lost its two pipelined writes before a half-close. **Restored**, with the deadline that they now need. |
+| `StorageSyncTest` | It counted only from the last write of the term file, which would hide earlier fsyncs. **The count from the leader's stop is restored** beside it, with two more for each repeated election. It was 7 of 9 in 16 runs. |
+| `PipelinedChangeTest`, `RequestFramingTest` | As strict: pipelined changes without a deadline are now all refused, so none can start late. `aCloseAfterAProbeIsDetected` no longer reaches a probe. |
+| `CommandOutcomeTest`, `UpgradeTest`, `LargeRequestParserTest`, `TlsCloseTest`, `CheckpointWriterTest`, `LogWriterTest` | Stricter: more cases, or an exact value in place of an alternative |
+| `SalvageTest`, for the deleted `known-bugs/n10_salvage_forgets_versions.py` | As strict: the stale upsert must be refused until the operator replaces the collection. |
+| `ErasuresTest` | Stricter: a purge now also waits if a directory's id appears on another host. |
+| `DamageHoldTest` | As strict: one rule holds every dropped collection, which includes both former cases. |
+| `StoreFaultSimulationTest`, `StoreModel` | Stricter: the rollback has three triggers and must occur. The case without deletion fences remains an expected failure. |
+| `TermFileTest`, `FullDiskRecoveryTest` | As strict: they force the replacement of the term file, and `TermFileTest` also fails the new write in place. |
+| `ErasureTest`, `ErasureSettingsTest`, and the tight schedule of `ErasuresTest` | Their `max_erasure_delay` rose, from 10 to 26 s in the first, to the least that is now accepted. That test never bounded the time, so it is as strict. The product now refuses some settings of 0.6.0. |
+| `ClientCommandsTest`, `LegacyCommandsTest` | A fix for the commands of 0.5.0 was reverted with its tests, and the export's expected failure is back. The deleted case of an old import into a collection of microseconds has no expected failure. |
+| `ReadQueueSimulation`, `CapacityMeasurementTest`, `WriteTimeoutTest` | Stricter or equal: an answer after its deadline no longer counts. The simulated readers now report their load; only real runs show whether that model is right. |
+| `LogCompletenessTest` | As strict: the copy now stops at a fixed entry, where it depended on timing. |
+| `RestartBesideLostMemberTest`, `DelayedDropTest`, `OpenApiTest` | As strict. The delayed request must exist, and `drop_collection` is still called. |
+
+## The testers' scripts
+
+The scripts are not part of the project. Each version in the last column passed on the present code.
+
+| Script | Verdict | Now |
+|---|---|---|
+| `n10_salvage_forgets_versions` | The original takes any exit status but 0 as a pass, so it has proved nothing since a salvage exits with 3. **Its first replacement was weaker:** it accepted a warning, and sent the lost delete itself after the stale upsert had applied. | The live name must refuse the stale upsert, which must stay void after the documented procedure. It fails on 0.6.0. |
+| `salvage_applies_void_delete`, `salvage_range_misses_copied_rows`, `salvage_omits_unflushed_patch` | The first two originals pass for the same reason. Their replacements are stricter, but do not expect the refusal of a versioned collection's own name. | They follow that refusal with `--as`, and fail on 0.6.0. |
+| `n3_dev_controller_damage_loses_writes` | The original's setup needs a `last-write` that lags after SIGTERM, which no longer occurs. Its replacement's SIGKILL meets that trigger, but dropped the original case. | Both signals; the lag after SIGKILL is required. It fails on 0.6.0. |
+| `drop_advice_fails_across_reindex` | It returns at once, because the manual's advice has changed. | It follows the advice with `identity_ts`, and stops with an error if that changes. |
+| `import_microsecond_versions` | It passes by a refusal, as it allows, but its control is refused too. | It repeats the import with the advised `--version-unit`, and requires the right rows. |
+| `reindexed_rows_replayed_from_log`, `power_loss_of_log_nodes`, `failed_fsync_in_controller_log`, `restart_proof_rejects_old_disks`, `worst_case_heads_restart` | They add cases and replace nothing. Each can fail. `power_loss_of_log_nodes` compares only ids. They were read, and not run again. | |

@@ -1,5 +1,7 @@
 # One load rule
 
+This is the rule of 0.6.0. [A rule without a stored capacity](load-signal.md) has replaced its target and its overload state.
+
 ## Problem
 
 [The read queue](read-queue.md) followed the queueing delay that readers reported. Shedding lowered its target, so batches shrank and [refusals sustained themselves](bugs/k66-shedding-sustains-itself.md).
@@ -105,7 +107,6 @@ a measurement at an overload's start, but 6 and 3 of the 15 cold starts were ref
 
 ## Open
 
-- The expected failures of `CapacityMeasurementTest`.
 - An overload of under 15% keeps the higher target, so its answers take over 150 ms. So does a loss of capacity at a constant load, until the remembered capacity has decayed.
 - Mergers keep their own timeouts for suspicion (`HeartbeatJitter`), and a root that is itself paused for 300 ms takes its peers for silent.
 - A result that is too large is still discarded and requested again with a permit.

@@ -14,4 +14,4 @@ document had been deleted and purged. The records were void, but their text stay
 controller does not see a deadline pass. The next erasure removes such a batch. I rejected refusing each batch with a record of a fenced or dropped collection: at every drop under load,
 the other records of that batch would wait for its revocation or its deadline.
 
-**Test.** `ShardMemberTest.aBatchPastItsDeadlineIsAnsweredLikeAProbe`.
+**Test.** `ShardMemberTest.aBatchPastItsDeadlineIsAnsweredLikeAProbe`. `aBatchOfADroppedCollectionIsNotStoredWithinItsCommitWindow` is expected to fail.

@@ -14,4 +14,4 @@ of those copies is published or dropped. I rejected restarting the erasure, as a
 The load needs its snapshot and all later changes until it ends, and [the log cannot keep the changes of one collection alone](k57-other-writes-end-pinned-feed.md).
 The only alternative is to abort each reindex that takes over half of `max_erasure_delay`, which would make a large collection impossible to reindex.
 
-**Test.** `ErasuresTest.anErasureDuringAReindexIsRepeatedAtItsEndAndConfirmsNoLaterDelete`.
+**Test.** `ErasuresTest.anErasureDuringAReindexIsRepeatedAtItsEndAndConfirmsNoLaterDelete`. `aReindexDoesNotDelayThePurgeOfAnotherCollection` is expected to fail.

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.log.proto.AppendReply;
 import io.tidemark.log.proto.AppendRequest;
+import io.tidemark.log.proto.Batch;
 import io.tidemark.log.proto.BatchId;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.FakeController;
 import java.io.IOException;
 import java.util.List;
@@ -63,6 +65,23 @@ class ShardMemberTest {
         assertThat(reply.getIsLeader()).isTrue();
         assertThat(reply.getAppliedIndex()).isEqualTo(appliedIndex);
         assertThat(sendBatch(1, deadlineTs).getOutcome()).isEqualTo(AppendReply.Outcome.APPLIED);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "late_void_batch_enters_log_after_purge", message = "the last index of the log")
+    void aBatchOfADroppedCollectionIsNotStoredWithinItsCommitWindow() {
+        long collectionId = controller.createCollection("tickets", 1).getId();
+        Batch batch = LogFormat.buildBatch(
+                BatchId.newBuilder().setNumber(1).build(),
+                controller.getLatestCut().getTs() + PendingBatch.COMMIT_WINDOW_MICROS,
+                List.of(TestRecords.buildRecord(collectionId, "id", 0, 0)));
+        controller.dropCollection(collectionId);
+        controller.commitCut(1, true);
+        long expectedIndex = member.getAppliedIndex();
+
+        member.appendBatch(AppendRequest.newBuilder().setBatch(batch).build()).join();
+
+        assertThat(member.getAppliedIndex()).as("the last index of the log").isEqualTo(expectedIndex);
     }
 
     @Test

@@ -335,6 +335,27 @@ class ErasuresTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "n28_reindex_restarts_erasure_delay", message = "the blockers of another collection's purge")
+    void aReindexDoesNotDelayThePurgeOfAnotherCollection() {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        // The commands of `tidemark reindex --collection first`.
+        executeCommand(createChangePin("reindex"));
+        Command.Builder create = ControllerFixtures.createCollection("first~0123456789abcdef", 1).toBuilder();
+        create.getCreateCollectionBuilder()
+                .setIsReindexed(true)
+                .setTtlMs(Duration.ofHours(1).toMillis());
+        executeCommand(create.build());
+
+        long purgeTs = startPurge("second").getTs();
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+
+        assertThat(listBlockers(purgeTs))
+                .as("the blockers of another collection's purge")
+                .isEmpty();
+    }
+
+    @Test
     void pinHoldsChangesUntilTheyExceedTheLimit() {
         flushPartitions();
         reportInventory();

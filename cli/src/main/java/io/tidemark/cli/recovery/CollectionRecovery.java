@@ -121,8 +121,10 @@ final class CollectionRecovery implements Closeable {
     boolean copyPartition(StoredPartition stored) throws IOException {
         long snapshotTs = selectSnapshotTs(stored);
         if (!stored.hasSnapshot(collection, snapshotTs)) {
-            throw new UnrecoverableCollectionException("a running cluster has removed its snapshot " + snapshotTs
-                    + " from --object-store meanwhile; run `tidemark backup`, and recover from that");
+            throw new UnrecoverableCollectionException(
+                    "its snapshot " + snapshotTs + " was removed from --object-store meanwhile."
+                            + " If that is a backup, pause `tidemark backup --keep`, and repeat this command."
+                            + " If it is a running cluster's store, run `tidemark backup`, and recover from that");
         }
         stored.findUnreadableObject(collection, snapshotTs).ifPresent(failure -> {
             throw new UnrecoverableCollectionException(

@@ -295,7 +295,11 @@ public final class StoreOwnership {
             hasEarlierMarker = hasOwnMarker(store);
             if (!hasEarlierMarker
                     && !StoreComparison.hasReferencedFile(store, keys, comparison.listReferencedFiles())) {
-                throw createUnknownStoreFailure(describeContent(keys), binding);
+                // With the current marker, a store that has segments would be refused again, as a stale copy.
+                throw createUnknownStoreFailure(
+                        describeContent(keys),
+                        binding,
+                        keys.isEmpty() ? new StoreMarker(clusterId, binding.getId()) : replacementMarker);
             }
         }
         List<String> missingKeys = comparison.listMissingKeys(store);
@@ -401,11 +405,16 @@ public final class StoreOwnership {
     }
 
     private IdentityException createUnknownStoreFailure(String finding, ObjectStoreBinding binding) {
+        return createUnknownStoreFailure(finding, binding, new StoreMarker(clusterId, binding.getId()));
+    }
+
+    private IdentityException createUnknownStoreFailure(
+            String finding, ObjectStoreBinding binding, StoreMarker marker) {
         return new IdentityException("--object-store " + config.objectStore() + " " + finding
                 + ", so it is not the store of cluster " + clusterId
                 + (binding.getId() == 0 ? "" : ", which was last used at " + StoreLocations.describeLocation(binding))
                 + ". Correct the option, or mount or restore the store. If the store is lost and this location"
-                + " replaces it, create an empty object named " + new StoreMarker(clusterId, binding.getId()).getKey()
+                + " replaces it, create an empty object named " + marker.getKey()
                 + " there; segments that are in no manifest are then deleted");
     }
 

@@ -208,6 +208,21 @@ class StoreOwnershipTest {
     }
 
     @Test
+    void aBackupWithoutACurrentSegmentNeedsOnlyOneMarkerAtANewLocation() throws Exception {
+        putObject(openForWriting(own, store));
+        commitSegment(own, store, 1);
+        Path backup = Files.createDirectory(directory.resolve("backup"));
+        Files.createFile(backup.resolve("a1-p0-99.rows"));
+
+        Throwable refusal = catchThrowable(() -> openForWriting(own, backup));
+        assertThat(refusal).hasMessageContaining("in no manifest");
+
+        Files.createFile(backup.resolve(refusal.getMessage().replaceFirst(".* named (\\S+) .*", "$1")));
+        putObject(openForWriting(own, backup));
+        assertThat(own.getView().getObjectStore().getLocation()).isEqualTo(backup.toString());
+    }
+
+    @Test
     void aStaleCopyUnderTheSameNameAtAnotherEndpointIsRefused() throws Exception {
         putObject(openForWriting(own, store));
         commitSegment(own, directory.resolve("other-endpoint"), 1);

@@ -121,7 +121,7 @@ fault near the skipped range counts, because a network cut or a clock step also 
 ### Runs
 
 The tester ran 13 histories of 0.6.0, with 57,496 acknowledged writes and 560 faults. Their only violation was `small_integers_drop_concurrent_patch`, whose trigger is now always included.
-These are its runs of a development build of 0.7.0, and two of the merged checker. All used four cores.
+These are its runs of a development build of 0.7.0, and four of the merged checker. All used four cores.
 
 | Seed | Topology | Store | TLS | Faults | Acknowledged writes | Checked reads | Faults |
 |---|---|---|---|---|--:|--:|--:|
@@ -132,10 +132,12 @@ These are its runs of a development build of 0.7.0, and two of the merged checke
 | 205 | Combined | Directory | Yes | Failed fsyncs, dead disks, exclusions, power losses | 4,000 | 6,615 | 46 |
 | 301, merged | Combined | S3 | Yes | The default list | 4,151 | 6,480 | 14 |
 | 302, merged | Combined | Directory | No | `--unprivileged`: damaged objects, pauses, restarts in a switch | 4,418 | 6,490 | 11 |
+| 303, merged | Separate | Directory | No | Exclusions | 1,730 | 2,924 | 2 |
+| 304, merged | Separate | Directory | No | Clock steps, a replacement | 2,347 | 2,988 | 4 |
 
 None had a violation. Run 201 first reported 18 skipped `min_ts` values, which the manual permits. In run 204, a purge completed while the injector restored an old disk with its word; the later check of the disks passed.
 The tester's runs had 6 exclusions, 4 replacements and 9 common clock steps of 70 to 4,000 s. The self-test reported 22 of 22 corruptions of run 205, and 23 of 23 of run 301.
 
 The tester found `reconnected_broker_loses_writes` by reading. No history shows it, because it needs an outage of `log_retention` and 5 minutes.
 
-**Not covered.** The self-test plants nothing for highlights, P10 or liveness. The merged checker has not run exclusions, replacements, clock steps, or the separate and `dev` topologies, and run 302 was started by root.
+**Not covered.** The self-test plants nothing for highlights, P10 or liveness. The merged checker has not run the `dev` topology or `--injectors 0`, and run 302 was started by root.

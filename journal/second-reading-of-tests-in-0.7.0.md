@@ -38,7 +38,7 @@ What remains: no test would notice another fall above the gates. On 200 small pa
 | `LostSegmentTest`, 60 s in place of 5 s | As strict for its bug, a refusal that never ends. The 5 s were no promise. |
 | Timeouts of 15 minutes a test and an hour a fork | They weaken nothing. The whole cluster suite took 13 to 14 minutes on 32 cores. Its one fork on a small machine may need more than the hour; that was not measured. |
 
-## Tests that changed after `2648ee99`
+## Tests that changed from `2648ee99` to `9f5be818`
 
 Most changes add cases, follow a signature, or remove an `@ExpectedFailure`. These change an expectation.
 

@@ -135,8 +135,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         current.addContent(content);
         if (isAnswered) {
             current.discardBytes();
-        } else if (current.isFull()) {
-            channel.config().setAutoRead(false);
+        } else {
+            channel.config().setAutoRead(!current.isFull());
         }
     }
 

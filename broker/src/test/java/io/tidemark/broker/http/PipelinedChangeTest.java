@@ -70,6 +70,23 @@ class PipelinedChangeTest extends HttpServerFixture {
         }
     }
 
+    /** The first chunk fills the body's buffer, and the same read of the socket completes the body. */
+    @Test
+    void anIdleConnectionDoesNotInheritAPauseAfterAFullBuffer() throws Exception {
+        int chunkBytes = 9 << 10;
+        Socket socket = sendText(CHANGE.replace("\r\n\r\n", "\r\nTransfer-Encoding: chunked\r\n\r\n")
+                        .replace("indexing", "indexing?commit_deadline_ts=1")
+                + Integer.toHexString(chunkBytes) + "\r\n" + " ".repeat(chunkBytes) + "\r\n0\r\n\r\n");
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+        Thread.sleep(DRAIN_DURATION.dividedBy(2));
+        suspendedMs.addAndGet(15_000);
+        Thread.sleep(DRAIN_DURATION.multipliedBy(2));
+
+        socket.getOutputStream().write(CHANGE.getBytes(UTF_8));
+
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+    }
+
     @Test
     void aCloseBehindLaterRequestsIsDetectedAfterAShortPause() throws Exception {
         suspendedMs.addAndGet(1_000);

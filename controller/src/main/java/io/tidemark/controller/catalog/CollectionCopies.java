@@ -11,6 +11,7 @@ import io.tidemark.controller.proto.ViewUpdate;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,9 +84,12 @@ public record CollectionCopies(Catalog catalog) {
                         && CollectionNames.getBaseName(hidden.getName()).equals(renamed.getSourceName()));
     }
 
-    public List<Collection> listCopies() {
-        return Streams.stream(catalog.listCollections())
-                .filter(CollectionCopies::isCopy)
+    /** Returns the live and the dropped collections that were copies at {@code ts}. One that was renamed since may be included. */
+    public List<Collection> listCopiesAt(long ts, Stream<Collection> droppedLater) {
+        return Stream.concat(Streams.stream(catalog.listCollections()), droppedLater)
+                .filter(collection -> collection.getIsReindexed()
+                        && collection.getCreatedTs() <= ts
+                        && (isCopy(collection) || ts < collection.getPublishedTs()))
                 .toList();
     }
 

@@ -290,23 +290,38 @@ public final class Erasures {
     /**
      * Must follow {@link #applyDecisions}. A copy receives a delete later than its original, so a scheduled erasure during a reindex
      * covers only what preceded the copy. Another one starts as soon as all of its copies have been published or dropped.
+     *
+     * @param mayHaveSplit whether the decisions of this cut may have added an erasure at an earlier timestamp
      */
-    public void trackReindexes(CollectionCopies copies, long ts, List<LogShard> shards) {
+    public void trackReindexes(CollectionCopies copies, boolean mayHaveSplit, long ts, List<LogShard> shards) {
         if (!missedCopyIds.isEmpty()
                 && scheduledTs < ts
                 && missedCopyIds.stream().noneMatch(copies::isHidden)) {
             startScheduledErasure(ts, shards);
         }
         if (scheduledTs == ts) {
-            List<Collection> running = copies.listCopies();
-            missedCopyIds = running.stream().map(Collection::getId).toList();
-            running.stream()
-                    .mapToLong(Collection::getCreatedTs)
-                    .min()
-                    .ifPresent(createdTs -> pending.add(pending.removeLast().toBuilder()
-                            .setCopyCreatedTs(createdTs)
-                            .build()));
+            missedCopyIds = listCopiesAt(copies, ts).map(Collection::getId).toList();
         }
+        if (scheduledTs == ts || mayHaveSplit) {
+            pending.replaceAll(erasure -> erasure.getIsPurge() ? erasure : limitToCopies(erasure, copies));
+        }
+    }
+
+    private Erasure limitToCopies(Erasure erasure, CollectionCopies copies) {
+        return listCopiesAt(copies, erasure.getTs())
+                .map(Collection::getCreatedTs)
+                .filter(createdTs -> !erasure.hasCopyCreatedTs() || createdTs < erasure.getCopyCreatedTs())
+                .min(Comparator.naturalOrder())
+                .map(createdTs ->
+                        erasure.toBuilder().setCopyCreatedTs(createdTs).build())
+                .orElse(erasure);
+    }
+
+    private Stream<Collection> listCopiesAt(CollectionCopies copies, long ts) {
+        return copies
+                .listCopiesAt(
+                        ts, drops.stream().filter(drop -> drop.getTs() > ts).map(ErasureSnapshot.Drop::getCollection))
+                .stream();
     }
 
     private void startFinalScans(Set<Long> purgeTimestamps, long ts) {

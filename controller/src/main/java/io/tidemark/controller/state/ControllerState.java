@@ -159,7 +159,8 @@ public final class ControllerState {
         }
         if (StoredFormat.tracksIdentity(entry)) {
             erasures.retainCopies(copies::isHidden);
-            erasures.trackReindexes(copies, ts, cutLog.listShards());
+            erasures.trackReindexes(
+                    copies, entry.getErasureDecisions().getSplitThroughTs() != 0, ts, cutLog.listShards());
         } else if (entry.hasErasureDecisions()) {
             erasures.removeDrainedNodes(topology, placement);
         }

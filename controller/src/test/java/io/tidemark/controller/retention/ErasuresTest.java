@@ -44,6 +44,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every entry is applied to a state that was restored from a snapshot, and to one that never was. */
@@ -301,26 +302,10 @@ class ErasuresTest {
     void anErasureDuringAReindexIsRepeatedAtItsEndAndConfirmsNoLaterDelete(boolean isPublished) {
         reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
         advanceClock(Duration.ofHours(11));
-        Command.Builder create = ControllerFixtures.createCollection("first~0123456789abcdef", 1).toBuilder();
-        create.getCreateCollectionBuilder()
-                .setIsReindexed(true)
-                .setTtlMs(Duration.ofHours(1).toMillis());
-        long createdTs = executeCommand(create.build()).getCommandResult().getTs();
+        long createdTs = beginReindex();
         advanceClock(Duration.ofMinutes(53));
         advanceClock(Duration.ofMinutes(6));
-        long endTs = executeCommand(
-                        isPublished
-                                ? Command.newBuilder()
-                                        .setPublishCollection(PublishCollection.newBuilder()
-                                                .setCollectionId(3)
-                                                .setName("first")
-                                                .setDropsPredecessor(true)
-                                                .setCopiedThroughTs(state.getLatestTs())
-                                                .setCommitDeadlineTs(Long.MAX_VALUE))
-                                        .build()
-                                : ControllerFixtures.dropCollection(3))
-                .getCommandResult()
-                .getTs();
+        long endTs = endReindex(isPublished);
         advanceClock(Duration.ofMinutes(5));
         flushPartitions();
         advanceClock(Duration.ZERO);
@@ -332,6 +317,38 @@ class ErasuresTest {
             advanceClock(Duration.ZERO);
             assertThat(getStatus().getErasedThroughTs()).isEqualTo(endTs);
         }
+    }
+
+    /** At the pinned snapshot, the copy may still have a document that its original had lost. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void aPinFromDuringAReindexConfirmsNoDeleteSinceItsStart(boolean isPublished, boolean isDroppedLater) {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        long createdTs = beginReindex();
+        advanceClock(Duration.ofMinutes(1));
+        long pinnedTs = state.getLatestTs();
+        executeCommand(ControllerFixtures.setPin(
+                "export", pinnedTs, Duration.ofHours(2).toMillis()));
+        var _ = endReindex(isPublished);
+        if (isDroppedLater) {
+            executeCommand(ControllerFixtures.dropCollection(3));
+        }
+
+        holdPin(pinnedTs, 26);
+
+        assertThat(getStatus().getErasedThroughTs()).isEqualTo(createdTs);
+    }
+
+    @Test
+    void aPinFromAfterAReindexConfirmsTheDeletesThroughItsSnapshot() {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        var _ = beginReindex();
+        advanceClock(Duration.ofMinutes(1));
+        long pinnedTs = endReindex(true);
+
+        holdPin(pinnedTs, 26);
+
+        assertThat(getStatus().getErasedThroughTs()).isEqualTo(pinnedTs);
     }
 
     @Test
@@ -623,6 +640,31 @@ class ErasuresTest {
         advanceClock(Duration.ofMinutes(11));
         flushPartitions();
         return purgeTs;
+    }
+
+    /** Returns the copy's created_ts. */
+    private long beginReindex() {
+        Command.Builder create = ControllerFixtures.createCollection("first~0123456789abcdef", 1).toBuilder();
+        create.getCreateCollectionBuilder()
+                .setIsReindexed(true)
+                .setTtlMs(Duration.ofHours(1).toMillis());
+        return executeCommand(create.build()).getCommandResult().getTs();
+    }
+
+    private long endReindex(boolean isPublished) {
+        return executeCommand(
+                        isPublished
+                                ? Command.newBuilder()
+                                        .setPublishCollection(PublishCollection.newBuilder()
+                                                .setCollectionId(3)
+                                                .setName("first")
+                                                .setDropsPredecessor(true)
+                                                .setCopiedThroughTs(state.getLatestTs())
+                                                .setCommitDeadlineTs(Long.MAX_VALUE))
+                                        .build()
+                                : ControllerFixtures.dropCollection(3))
+                .getCommandResult()
+                .getTs();
     }
 
     private void holdPin(long pinnedTs, int hourCount) {

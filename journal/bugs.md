@@ -19,6 +19,8 @@ and D numbers are disagreements between documents.
 | `n32_restart_beside_lost_member_stops_writes` and [`replacement_stalls_after_restart`](bugs/replacement-stalls-after-restart.md); a fix of each was removed | `RestartBesideLostMemberTest` | [entry](bugs/n32-restart-beside-lost-member-stops-writes.md) |
 | `n56_failover_on_slow_disks`, the rest | `StorageSyncTest` | [entry](bugs/n56-failover-on-slow-disks.md) |
 | K35, and the rest of `n27_lost_segment_stops_erasure`: a lost segment delays erasure | `DamageRecordsTest` | [entry](bugs/k35-lost-segment-delays-erasure.md) |
+| N28, the rest: a reindex delays every erasure; also the rest of [`pin_during_reindex_keeps_earlier_delete`](bugs/pin-during-reindex-keeps-earlier-delete.md) | `ErasuresTest` | [entry](bugs/n28-reindex-restarts-erasure-delay.md) |
+| A void batch enters the log during a purge, the rest | `ShardMemberTest` | [entry](bugs/late-void-batch-enters-log-after-purge.md) |
 | K23, the rest: an earlier release's segment that is lost before its rewrite; no fix is possible | `LostSegmentTest` | [entry](bugs/lost-segment-refuses-later-collections.md) |
 | K36, the rest: earlier releases' uploads on a server that does not list them; no fix is possible | `S3FaultTest` | [entry](bugs/k36-garbage-collection-misses-objects.md) |
 | K42, the rest, or `n36_paused_shard_stalls_other_collections`: readers wait for a paused shard | `SlowLinkTest` | [entry](bugs/n36-paused-shard-stalls-other-collections.md) |
@@ -229,12 +231,12 @@ Many of these are faults of the fixes above, and were never released.
 | [kubernetes_rollout_stops_second_log_node](bugs/kubernetes-rollout-stops-second-log-node.md) | `deploy/test` |
 | [lagging_member_advises_recover](bugs/lagging-member-advises-recover.md) | `RecoveryAdviceTest` |
 | [large_filter_refuses_other_collections](bugs/large-filter-refuses-other-collections.md) | `FairCallQueueTest`, `LargestRequestsTest`, `LimitsTest` |
-| [late_void_batch_enters_log_after_purge](bugs/late-void-batch-enters-log-after-purge.md) | `ShardMemberTest` |
+| [late_void_batch_enters_log_after_purge](bugs/late-void-batch-enters-log-after-purge.md), in part | `ShardMemberTest` |
 | [locked_directory_behind_link](bugs/locked-directory-behind-link.md) | `LockedDirectoriesTest` |
 | [long_phrases_fill_reader_heap](bugs/long-phrases-fill-reader-heap.md) | `PhraseMatcherSizeTest`, `PhraseMatcherTest`, `ConditionalSearchTest` |
 | [many_brokers_fill_backlog](bugs/many-brokers-fill-backlog.md) | `CollectionBacklogTest` |
 | [n28_delay_without_time_for_erasure](bugs/n28-delay-without-time-for-erasure.md) | `ErasureSettingsTest` |
-| [n28_reindex_restarts_erasure_delay](bugs/n28-reindex-restarts-erasure-delay.md) | `ErasuresTest` |
+| [n28_reindex_restarts_erasure_delay](bugs/n28-reindex-restarts-erasure-delay.md), in part | `ErasuresTest` |
 | [normalization_expands_queries](bugs/normalization-expands-queries.md) | `ParsedRequestSizesTest`, `CollectionBacklogTest` |
 | [outdated_patch_refuses_request](bugs/outdated-patch-refuses-request.md) | `PatchGuardTest` |
 | [partial_request_in_sealed_head](bugs/partial-request-in-sealed-head.md) | `PartialRequestTest` |

@@ -7,7 +7,7 @@ before the copy had received that delete. `erased_through_ts` rose to the pin's 
 
 **Fix.** One rule gives every scheduled erasure its bound: the creation of the oldest collection that was a copy at the erasure's own timestamp, whether it is still hidden, published or dropped.
 
-**What remains.** The text stays as long as that pin, which is the exception of P9. The status and its alert now say so. The row is live in the copy at the pinned snapshot,
+**What remains.** The text stays as long as that pin, which is the exception of P9. The status now says so, and the script, which also expects the text to be gone, still fails. The row is live in the copy at the pinned snapshot,
 and merges know no difference between that snapshot and a readable one.
 
 **Cost.** A collection that was reindexed and later renamed counts as a copy until the rename, which can only hold the status back.

@@ -1,5 +1,6 @@
 package io.tidemark.cli.backup;
 
+import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.SegmentFiles;
@@ -16,6 +17,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +35,7 @@ public final class BackupCopier {
     /** The objects whose checksums a run verifies. */
     public enum Verification {
         ALL,
-        /** Of an object that an earlier backup has verified, only the size is compared. */
+        /** Of an object that an earlier backup has verified, and that the store still has, only the size is compared. */
         NEW
     }
 
@@ -67,6 +70,8 @@ public final class BackupCopier {
     private final LongAdder copiedObjectCount = new LongAdder();
     private final LongAdder copiedBytes = new LongAdder();
     private volatile boolean trustsSizes;
+    /** The objects of the current checkpoint of which the backup may have the only copy. */
+    private volatile Set<String> lostKeys = Set.of();
 
     public BackupCopier(ObjectStore source, BackupLocation target, Options options, Consumer<String> messages) {
         this.source = source;
@@ -103,6 +108,10 @@ public final class BackupCopier {
     private Optional<Result> tryCopyCheckpoint(StoredCheckpoint checkpoint) throws IOException, InterruptedException {
         // Garbage collection deletes no object of the newest checkpoint, so one that fails again is damaged.
         Set<String> failedKeys = Set.copyOf(sourceDefects.keySet());
+        if (trustsSizes) {
+            lostKeys = listLostKeys(checkpoint);
+            finishedKeys.removeAll(lostKeys);
+        }
         List<String> omittedKeys = transferObjects(checkpoint.listObjects());
         if (!failedKeys.containsAll(omittedKeys)) {
             messages.accept("The store no longer has all objects of " + checkpoint.key()
@@ -128,6 +137,18 @@ public final class BackupCopier {
         var _ = transferObjects(target.listEarlierObjects());
         return Optional.of(
                 new Result(committed.get(), copiedObjectCount.sum(), copiedBytes.sum(), Map.copyOf(sourceDefects)));
+    }
+
+    /** Returns the keys of the objects that the store lacks, and of all objects of the segments that are recorded as damaged. */
+    private Set<String> listLostKeys(StoredCheckpoint checkpoint) throws IOException {
+        Set<String> storedKeys = Set.copyOf(source.listKeys(""));
+        return Stream.concat(
+                        checkpoint.listObjects().stream().filter(object -> !storedKeys.contains(object.getKey())),
+                        checkpoint.content().getManifestsList().stream()
+                                .flatMap(manifest -> DamagedSegment.listSegments(manifest).stream())
+                                .flatMap(segment -> segment.listObjects().stream()))
+                .map(SegmentObject::getKey)
+                .collect(Collectors.toSet());
     }
 
     /** Reads all earlier backups, whatever {@code --verify} says, because the newest intact one must stay. */
@@ -158,7 +179,10 @@ public final class BackupCopier {
     }
 
     private void transferObject(SegmentObject object) throws IOException {
-        boolean isTrusted = trustsSizes && target.wasVerified(object) && target.hadObject(object);
+        boolean isTrusted = trustsSizes
+                && !lostKeys.contains(object.getKey())
+                && target.wasVerified(object)
+                && target.hadObject(object);
         Optional<String> sourceDefect = Optional.empty();
         // An overlapping run may have copied the object since the listing.
         if (!isTrusted && findDefect(target.getStore(), object).isPresent()) {

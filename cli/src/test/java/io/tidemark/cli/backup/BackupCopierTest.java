@@ -9,10 +9,12 @@ import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.DamagedObject;
 import io.tidemark.api.proto.Epoch;
 import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.TimestampRange;
 import io.tidemark.cli.backup.BackupCopier.Verification;
 import io.tidemark.indexer.checkpoint.Checkpoints;
@@ -53,6 +55,7 @@ class BackupCopierTest {
     private ObjectStore target;
     private Verification verification = Verification.ALL;
     private final List<TimestampRange> skips = new ArrayList<>();
+    private final List<SegmentDamage> damage = new ArrayList<>();
     private long latestTs;
     private long epochId = 1;
     private List<Collection> evenCollections =
@@ -224,6 +227,31 @@ class BackupCopierTest {
         verification = Verification.NEW;
 
         runBackup(target, Duration.ZERO);
+
+        assertThat(Checkpoints.listKeys(target)).contains(intactKey);
+    }
+
+    /** The cluster records a corrupt object only after a scrub, and a missing one after an inventory. */
+    @ParameterizedTest
+    @CsvSource({"missing, false", "missing, true", "corrupt, true"})
+    void theCopyOfAnObjectThatTheStoreHasLostIsReadWhateverTheVerification(String defect, boolean isRecorded)
+            throws Exception {
+        replaceSegments(1, 2);
+        String intactKey = runBackup(target, UNLIMITED).checkpoint().key();
+        replaceSegments(1, 4);
+        runBackup(target, UNLIMITED);
+        damageObject(targetDirectory.resolve(formatKey(4)), "corrupt");
+        if (isRecorded) {
+            damage.add(SegmentDamage.newBuilder()
+                    .setSegmentName("a1-p0-4")
+                    .addObjects(DamagedObject.newBuilder().setKey(formatKey(4)))
+                    .build());
+        }
+        replaceSegments(1, 4);
+        damageObject(sourceDirectory.resolve(formatKey(4)), defect);
+        verification = Verification.NEW;
+
+        assertThat(runBackup(target, Duration.ZERO).isComplete()).isFalse();
 
         assertThat(Checkpoints.listKeys(target)).contains(intactKey);
     }
@@ -606,7 +634,8 @@ class BackupCopierTest {
     private void replaceSegments(int... sequences) throws IOException {
         source.deleteObjects(source.listKeys(""));
         latestTs += 1_000_000;
-        PartitionManifest.Builder manifest = PartitionManifest.newBuilder().setFlushedTs(latestTs);
+        PartitionManifest.Builder manifest =
+                PartitionManifest.newBuilder().setFlushedTs(latestTs).addAllDamage(damage);
         for (int sequence : sequences) {
             byte[] content = createContent(formatKey(sequence));
             Files.write(sourceDirectory.resolve(formatKey(sequence)), content);

@@ -6,6 +6,7 @@ import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.cli.backup.StoredCheckpoint;
 import io.tidemark.indexer.checkpoint.Checkpoints;
@@ -229,7 +230,7 @@ final class RecoverySource {
                     store, getCheckpoint(), partition, collections, options.temporaryDirectory);
             boolean isCurrent = false;
             try {
-                isCurrent = !tryAdvanceCheckpoint(partition, stored.listDamagedSegments());
+                isCurrent = !tryAdvanceCheckpoint(partition, collections, stored.listDamagedSegments());
                 if (isCurrent) {
                     damagedKeys.addAll(stored.getDamagedKeys());
                     return stored;
@@ -242,9 +243,20 @@ final class RecoverySource {
         }
     }
 
-    private boolean tryAdvanceCheckpoint(int partition, List<SegmentInfo> damagedSegments) throws IOException {
+    private boolean tryAdvanceCheckpoint(int partition, List<Collection> collections, List<SegmentInfo> damagedSegments)
+            throws IOException {
         if (damagedSegments.isEmpty()) {
             return false;
+        }
+        PartitionManifest manifest = getCheckpoint().getManifests(partition);
+        if (collections.stream()
+                        .map(collection -> PartialRepairs.isExcluded(manifest, collection.getId()))
+                        .distinct()
+                        .count()
+                > 1) {
+            // The collections were grouped by an earlier checkpoint, and would all be read without the substitutes.
+            throw new IOException("The cluster has repaired some collections of partition " + partition
+                    + " during the run; check GET /v1/admin/losses, and repeat the command for the others");
         }
         List<String> keys = Checkpoints.listKeys(store);
         if (keys.isEmpty() || !store.readDirectoryId().equals(directoryId)) {
@@ -257,9 +269,11 @@ final class RecoverySource {
             throw new IOException(checkpoint.key() + " has expired during the run; choose another --catalog");
         }
         Optional<StoredCheckpoint> newer = StoredCheckpoint.findNewest(store, newerKeys, _ -> true)
-                .filter(newest -> !PartialRepairs.listAllSegments(
-                                newest.content().getManifests(partition))
-                        .containsAll(damagedSegments));
+                .filter(newest -> collections.stream()
+                        .anyMatch(collection -> !PartialRepairs.selectManifest(
+                                        newest.content().getManifests(partition), collection.getId())
+                                .getSegmentsList()
+                                .containsAll(damagedSegments)));
         checkpoint = newer.orElse(checkpoint);
         return newer.isPresent();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.proto.Checkpoint;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
@@ -62,6 +63,42 @@ class RecoverySourceTest {
             assertThatThrownBy(() -> source.loadPartition(0, checkpoint.getCollectionsList())
                             .close())
                     .hasMessageContaining("has expired during the run");
+        }
+    }
+
+    /** A salvage would omit the rows of the lost segment, and replace a collection that is whole again. */
+    @Test
+    void aPartialRepairDuringTheRunIsNoLoss(@TempDir Path directory) throws Exception {
+        Checkpoint.Builder checkpoint = Checkpoint.newBuilder().setFormatVersion(Checkpoints.FORMAT_VERSION);
+        checkpoint.addCollectionsBuilder().setId(1).setName("catalog").setPartitionCount(1);
+        checkpoint.addCollectionsBuilder().setId(2).setName("tickets").setPartitionCount(1);
+        checkpoint
+                .addManifestsBuilder()
+                .addSegmentsBuilder()
+                .setName("a1-p0-1")
+                .addFilesBuilder()
+                .setExtension("rows");
+        List<Collection> collections = checkpoint.build().getCollectionsList();
+        RecoveryOptions options = new RecoveryOptions();
+        options.temporaryDirectory = directory;
+        try (ObjectStore store = ObjectStore.open(directory.resolve("store").toString())) {
+            Checkpoints.writeCheckpoint(store, 50, checkpoint.build(), directory);
+            RecoverySource source = new RecoverySource(store, options, _ -> {});
+            RecoverySource sourceOfBoth = new RecoverySource(store, options, _ -> {});
+            checkpoint
+                    .getManifestsBuilder(0)
+                    .getPartialRepairBuilder()
+                    .addReplacedSegments("a1-p0-1")
+                    .addExcludedCollectionIds(1);
+            Checkpoints.writeCheckpoint(store, 60, checkpoint.build(), directory);
+
+            try (StoredPartition repaired = source.loadPartition(0, collections.subList(1, 2));
+                    StoredPartition excluded = source.loadPartition(0, collections.subList(0, 1))) {
+                assertThat(repaired.listDamagedSegments()).isEmpty();
+                assertThat(excluded.listDamagedSegments()).hasSize(1);
+            }
+            assertThatThrownBy(() -> sourceOfBoth.loadPartition(0, collections).close())
+                    .hasMessageContaining("repeat the command");
         }
     }
 

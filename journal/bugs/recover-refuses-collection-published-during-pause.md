@@ -11,6 +11,9 @@ That left the gap during a flush backlog. Holding the last earlier checkpoint ha
 `PublicationHold` therefore keeps it until the newest checkpoint has flushed the publication, and follows earlier unflushed publications of that name. A store on a low disk
 holds none, since the flushes may be waiting for that space.
 
+**Open on a low disk.** With the hold, the flushes that end it could wait for good for the space that it occupies, and the log's disks would fill. Refusing publications on a low disk would miss a disk that runs low afterwards.
+Neither was built. `CheckpointWriterTest.aCollectionThatIsPublishedDuringABacklogStaysRecoverableOnALowDisk` is expected to fail.
+
 **Cost.** A publication during a pause causes a flush of all partitions. During a backlog, the store keeps one more checkpoint with its segments for each publication.
 
 **Tests.** `IndexerTest.flushesAPublicationWhilePaused`, `CheckpointWriterTest.keepsACheckpointFromBeforeAPublicationThatIsNotFlushed`.

@@ -14,6 +14,7 @@ import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.node.Settings;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.FakeController;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -176,6 +177,37 @@ class CheckpointWriterTest {
         assertThat(writer.selectExpiredCheckpoints(Checkpoints.listKeys(cluster.store)))
                 .containsAll(earlierKeys);
         assertThat(writer.selectDeletableKeys(List.of("first.rows"))).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "recover_refuses_collection_published_during_pause",
+            message = "the checkpoints that can restore the collection")
+    void aCollectionThatIsPublishedDuringABacklogStaysRecoverableOnALowDisk() throws IOException {
+        writer.setStoreLow(true);
+        var _ = cluster.controller.createCollection("source", 2);
+        var _ = cluster.controller.publishCollection("source", "tickets");
+        for (int minute = 0; minute < 30; minute++) {
+            cluster.controller.commitCut(TimeUnit.MINUTES.toMicros(1), true);
+            String replacedName =
+                    cluster.controller.getManifest(0).getSegments(0).getName();
+            replaceSegments(0, List.of(replacedName), "segment" + minute);
+            writer.updateCheckpoint();
+            cluster.store.deleteObjects(writer.selectExpiredCheckpoints(Checkpoints.listKeys(cluster.store)));
+        }
+
+        List<String> restorableKeys = new ArrayList<>();
+        for (String key : Checkpoints.listKeys(cluster.store)) {
+            Checkpoint checkpoint = Checkpoints.readCheckpoint(cluster.store, key);
+            if (checkpoint.getCollectionsList().stream()
+                    .allMatch(collection -> collection.getPublishedTs()
+                            <= checkpoint.getManifests(1).getFlushedTs())) {
+                restorableKeys.add(key);
+            }
+        }
+        assertThat(restorableKeys)
+                .as("the checkpoints that can restore the collection")
+                .isNotEmpty();
     }
 
     /** A copy begins at each step, and ends after {@code log_retention} less two minutes. */

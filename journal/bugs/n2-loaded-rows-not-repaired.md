@@ -10,6 +10,7 @@ refused, although the backup and the log had the others.
 **Fix.** A load whose segments are intact is copied from them. Otherwise the replay omits that collection, and its output becomes the manifest's `partial_repair`: substitutes that are valid for all other
 collections. Readers, the write gate, flushes, `backup` and `recover` use them. They become ordinary segments when the loaded collection is dropped or replaced, and garbage when the lost objects
 return. The controller rejects an edit that would discard them earlier.
+The independent tester found gaps: [a backed-up load](partial-repair-excludes-backed-up-load.md), [a second lost load](second-lost-load-blocks-repair.md) and [an early report](losses-list-repairable-collections.md).
 
 | Rejected, by reasoning | Why |
 |---|---|

@@ -215,7 +215,9 @@ final class Coordinator {
         assigned.stream().mapToObj(view::getManifest).forEach(manifest -> {
             PartitionTasks state = states.get(manifest.getPartition());
             state.setDamage(manifest.getDamageList());
-            state.setReplacedNames(manifest.getPartialRepair().getReplacedSegmentsList());
+            state.setReplacedNames(PartialRepairs.listRepairs(manifest).stream()
+                    .flatMap(repair -> repair.getReplacedSegmentsList().stream())
+                    .toList());
         });
         BitSet flushable = selectFlushablePartitions();
         if (buffer != null && !(isActive && buffer.isFollowing(flushable))) {

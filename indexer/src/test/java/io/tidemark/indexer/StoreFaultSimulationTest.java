@@ -54,6 +54,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IORunnable;
@@ -72,6 +73,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * <ol>
  *   <li>Every manifest has the model's documents and versions at every retained snapshot.
  *   <li>No damage remains if a cache or the backup has the bytes, or if the log continues a complete checkpoint.
+ *   <li>No collection stays lost if the log continues a complete checkpoint that has its load.
  *   <li>A recent copy of a healthy store is completed, however slowly it was taken.
  *   <li>No earlier checkpoint loses an object that the damaged collections can need, and no erased row outlasts its erasure.
  *   <li>A collection that has lost rows stays recoverable from the earlier checkpoints: see {@link RecoveryChecker}.
@@ -304,6 +306,109 @@ class StoreFaultSimulationTest {
         assertThat(listDamagedSegments()).isEmpty();
     }
 
+    /** The log has all writes, so it is a base too, which lacks both loads. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPartialRepairExcludesNoLoadThatTheBackupHas(boolean isBackupLate) throws IOException {
+        startCluster(2);
+        Collection backedUp = loadCollection();
+        runTicks(1);
+        writeBackup();
+        Collection later = loadCollection();
+        writeAndFlushEachCollection();
+        mergeAllSegments(0);
+        if (isBackupLate) {
+            Path movedDirectory = Files.move(backupDirectory, directory.resolve("moved"));
+            Files.createDirectory(backupDirectory);
+            loseStoreAndRepair();
+            assertThat(listDamagedCollections()).containsExactlyInAnyOrder(backedUp, later);
+            Files.delete(backupDirectory);
+            Files.move(movedDirectory, backupDirectory);
+            repairAllDamage();
+        } else {
+            loseStoreAndRepair();
+        }
+
+        assertThat(listDamagedCollections()).containsExactly(later);
+    }
+
+    /** The first substitutes have the only copy of the older load's later writes, once those have left the log. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void aSecondLostLoadBlocksNoRepairAndKeepsTheFirstSubstitutes(long seed) throws IOException {
+        startCluster(seed);
+        Collection olderLoad = loadCollection();
+        writeAndFlushEachCollection();
+        mergeAllSegments(0);
+        Collection newerLoad = loadCollection();
+        writeAndFlushEachCollection();
+        List<SegmentInfo> segments =
+                MergePolicy.listOrdinarySegments(controller.getManifest(0).getSegmentsList());
+        commitEdit(indexer.mergeSegments(0, new MergePolicy.Merge(segments.subList(1, segments.size()), false), 1));
+        segments = MergePolicy.listOrdinarySegments(controller.getManifest(0).getSegmentsList());
+        assertThat(segments).hasSize(2);
+        Set<String> olderKeys = Set.copyOf(ObjectKeys.listKeys(segments.subList(0, 1)));
+        Map<String, byte[]> olderObjects = Map.copyOf(Maps.filterKeys(store.objects, olderKeys::contains));
+        loseSegmentAndRepair(segments.getLast());
+        assertThat(listDamagedCollections()).containsExactly(newerLoad);
+        List<SegmentInfo> firstSubstitutes =
+                controller.getManifest(0).getPartialRepair().getSubstitutesList();
+
+        loseSegmentAndRepair(segments.getFirst());
+        assertThat(listDamagedCollections()).containsExactlyInAnyOrder(olderLoad, newerLoad);
+        assertThat(listCurrentKeys()).containsAll(ObjectKeys.listKeys(firstSubstitutes));
+
+        if (seed % 3 == 0) {
+            runSteps(STEP_COUNT / 4, this::runStep);
+            return;
+        }
+        runTicks(10);
+        if (seed % 2 == 0) {
+            replaceCollection(newerLoad);
+            repairAllDamage();
+        }
+        store.objects.putAll(olderObjects);
+        // Only the first substitutes can restore the collection now.
+        log.compactedTimestamps.addAll(Lists.transform(log.changes, Change::commitTs));
+        repairAllDamage();
+
+        assertThat(listDamagedCollections()).isEqualTo(seed % 2 == 0 ? List.of() : List.of(newerLoad));
+        assertThat(listCurrentKeys()).doesNotContainAnyElementsOf(ObjectKeys.listKeys(firstSubstitutes));
+    }
+
+    /** Operators replace the collections of a lost segment, which discards their later writes. */
+    @Test
+    void aCollectionThatAPartialRepairRestoresIsNeverLost() throws IOException {
+        Collection loaded = mergeLoadAfterBackup(1);
+        store.objects.clear();
+        restartIndexer(true);
+        indexer.scrubStore();
+
+        for (int round = 0; round < 4; round++) {
+            for (DamagedSegment segment : listDamagedSegments()) {
+                commitEdit(indexer.repairSegment(segment));
+                assertThat(listDamagedCollections(DamagedSegment::isLost)).isSubsetOf(loaded);
+            }
+        }
+        assertThat(listDamagedCollections(DamagedSegment::isLost)).containsExactly(loaded);
+    }
+
+    private void writeAndFlushEachCollection() throws IOException {
+        for (int round = 0; round < 4; round++) {
+            controller.listCollections("").forEach(this::writeRecord);
+        }
+        writeAndFlushRecords();
+    }
+
+    private void loseSegmentAndRepair(SegmentInfo segment) throws IOException {
+        // The inputs of earlier merges would be a source.
+        store.objects.keySet().retainAll(listCurrentKeys());
+        store.objects.keySet().removeAll(ObjectKeys.listKeys(List.of(segment)));
+        lastFaultTs = log.getLatestTs();
+        restartIndexer(true);
+        repairAllDamage();
+    }
+
     private Collection mergeLoadAfterBackup(long seed) throws IOException {
         startCluster(seed);
         writeRecordsThatLeaveTheLog();
@@ -357,12 +462,16 @@ class StoreFaultSimulationTest {
     }
 
     private List<Collection> listDamagedCollections() {
+        return listDamagedCollections(_ -> true);
+    }
+
+    private List<Collection> listDamagedCollections(Predicate<DamagedSegment> isSelected) {
         return controller.listCollections("").stream()
                 .filter(collection -> controller.listManifests().stream()
                         .flatMap(manifest ->
                                 DamagedSegment.listSegments(PartialRepairs.selectManifest(manifest, collection.getId()))
                                         .stream())
-                        .anyMatch(segment -> segment.mayHaveCollection(collection)))
+                        .anyMatch(isSelected.and(segment -> segment.mayHaveCollection(collection))))
                 .toList();
     }
 
@@ -879,6 +988,9 @@ class StoreFaultSimulationTest {
         for (DamagedSegment segment : listDamagedSegments()) {
             int partition = segment.partition();
             assertThat(segment.isLost()).as("whether %s is lost", segment).isTrue();
+            if (PartialRepairs.isSuperseded(controller.getManifest(partition), segment.info())) {
+                continue;
+            }
             assertThat(isReadable(segment.info()))
                     .as("whether %s has a copy", segment)
                     .isFalse();
@@ -890,7 +1002,24 @@ class StoreFaultSimulationTest {
                     .noneMatch(base -> isInLog(partition, base.getFlushedTs())
                             && areLaterLoadsReadable(partition, base.getLoadTs())
                             && base.getSegmentsList().stream().allMatch(this::isReadable));
+            segment.streamCollections(controller)
+                    .filter(collection -> !segment.isHistory()
+                            && PartialRepairs.selectManifest(controller.getManifest(partition), collection.getId())
+                                    .getSegmentsList()
+                                    .contains(segment.info()))
+                    .forEach(collection -> verifyHasNoBase(collection, partition, checkpoints));
         }
+    }
+
+    /** No other collection's load is a reason to leave {@code collection} lost. */
+    private void verifyHasNoBase(Collection collection, int partition, List<Checkpoint> checkpoints) {
+        assertThat(Stream.concat(
+                        Stream.of(PartitionManifest.getDefaultInstance()),
+                        checkpoints.stream().map(checkpoint -> checkpoint.getManifests(partition))))
+                .as("the bases for the lost collection %s in partition %s", collection.getId(), partition)
+                .noneMatch(base -> isInLog(partition, base.getFlushedTs())
+                        && collection.getLoadedTs() <= base.getLoadTs()
+                        && base.getSegmentsList().stream().allMatch(this::isReadable));
     }
 
     private List<Checkpoint> readCheckpoints() throws IOException {

@@ -11,6 +11,7 @@ import io.tidemark.api.log.LogClient.Change;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.PartialRepair;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.SegmentInfo;
@@ -62,8 +63,10 @@ final class StoreModel {
     /** Checks each distinct snapshot from the GC horizon through the manifest's {@code flushed_ts}. */
     void verifySnapshots(PartitionManifest manifest) throws IOException {
         verifySnapshots(manifest, _ -> true);
-        if (manifest.hasPartialRepair()) {
-            verifySnapshots(PartialRepairs.applySubstitutes(manifest), id -> !PartialRepairs.isExcluded(manifest, id));
+        for (PartialRepair repair : PartialRepairs.listRepairs(manifest)) {
+            verifySnapshots(
+                    PartialRepairs.applySubstitutes(manifest, repair),
+                    id -> !repair.getExcludedCollectionIdsList().contains(id));
         }
     }
 

@@ -88,7 +88,14 @@ class LostSegmentTest extends ReaderFixture {
         manifest.getPartialRepairBuilder()
                 .addReplacedSegments(lost.getName())
                 .addSubstitutes(substitute)
-                .addExcludedCollectionIds(FakeCluster.COLLECTION_ID + 1);
+                .addExcludedCollectionIds(FakeCluster.COLLECTION_ID + 1)
+                .addSupersededBuilder()
+                .addReplacedSegments(lost.getName())
+                .addSubstitutes(lost.toBuilder().setName("a1-p0-998"));
+        // No read needs a superseded substitute.
+        SegmentDamage.Builder supersededDamage =
+                manifest.addDamageBuilder().setSegmentName("a1-p0-998").setState(SegmentDamage.State.LOST);
+        supersededDamage.addObjectsBuilder().setKey("a1-p0-998.rows");
         cluster.controller.setManifest(manifest);
 
         AWAIT.untilAsserted(() -> verifyKeywordLane(reader, snapshotTs));

@@ -1,5 +1,6 @@
 package io.tidemark.api.cluster;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartialRepair;
 import io.tidemark.api.proto.PartitionManifest;
@@ -27,9 +28,26 @@ public final class PartialRepairs {
         return manifest.hasPartialRepair()
                 ? Stream.concat(
                                 manifest.getSegmentsList().stream(),
-                                manifest.getPartialRepair().getSubstitutesList().stream())
+                                listRepairs(manifest).stream().flatMap(repair -> repair.getSubstitutesList().stream()))
                         .toList()
                 : manifest.getSegmentsList();
+    }
+
+    /** Returns the current partial repair and then the superseded ones, each without a {@code superseded} list. */
+    public static List<PartialRepair> listRepairs(PartitionManifest manifest) {
+        PartialRepair current = manifest.getPartialRepair();
+        return manifest.hasPartialRepair()
+                ? Stream.concat(
+                                Stream.of(current.toBuilder().clearSuperseded().build()),
+                                current.getSupersededList().stream())
+                        .toList()
+                : List.of();
+    }
+
+    /** Returns true for a substitute that no read needs. */
+    public static boolean isSuperseded(PartitionManifest manifest, SegmentInfo segment) {
+        return manifest.getPartialRepair().getSupersededList().stream()
+                .anyMatch(repair -> repair.getSubstitutesList().contains(segment));
     }
 
     public static boolean isExcluded(PartitionManifest manifest, long collectionId) {
@@ -47,52 +65,116 @@ public final class PartialRepairs {
 
     /** Returns a manifest without a partial repair, which is valid for all collections but the excluded ones. */
     public static PartitionManifest applySubstitutes(PartitionManifest manifest) {
-        if (!manifest.hasPartialRepair()) {
-            return manifest;
-        }
+        return manifest.hasPartialRepair() ? applySubstitutes(manifest, manifest.getPartialRepair()) : manifest;
+    }
+
+    /** @param repair one of {@link #listRepairs} */
+    public static PartitionManifest applySubstitutes(PartitionManifest manifest, PartialRepair repair) {
+        List<SegmentInfo> segments = Stream.concat(
+                        manifest.getSegmentsList().stream()
+                                .filter(segment ->
+                                        !repair.getReplacedSegmentsList().contains(segment.getName())),
+                        repair.getSubstitutesList().stream())
+                .sorted(SEGMENT_ORDER)
+                .toList();
+        List<String> names = Lists.transform(segments, SegmentInfo::getName);
         return manifest.toBuilder()
                 .clearPartialRepair()
                 .clearSegments()
-                .addAllSegments(listAllSegments(manifest).stream()
-                        .filter(segment -> !isReplaced(manifest, segment.getName()))
-                        .sorted(SEGMENT_ORDER)
-                        .toList())
+                .addAllSegments(segments)
                 .clearDamage()
                 .addAllDamage(manifest.getDamageList().stream()
-                        .filter(damage -> !isReplaced(manifest, damage.getSegmentName()))
+                        .filter(damage -> names.contains(damage.getSegmentName()))
                         .toList())
                 .build();
     }
 
-    /** Returns the damaged ordinary segments for which the substitutes stand in. The partial repair ends with the last one. */
+    /** Returns the damaged ordinary segments for which the current substitutes stand in. */
     public static List<String> listCoveredDamage(PartitionManifest manifest) {
+        return listCoveredDamage(manifest, manifest.getPartialRepair());
+    }
+
+    private static List<String> listCoveredDamage(PartitionManifest manifest, PartialRepair repair) {
         return DamagedSegment.listSegments(manifest).stream()
                 .filter(segment -> !segment.isHistory())
                 .map(segment -> segment.info().getName())
-                .filter(name -> isReplaced(manifest, name))
+                .filter(repair.getReplacedSegmentsList()::contains)
                 .toList();
     }
 
     /** Returns false if the edit would invalidate or discard substitutes, which may be the only copy of their rows. */
     public static boolean permitsEdit(PartitionManifest manifest, ManifestEdit edit) {
-        PartialRepair repair = manifest.getPartialRepair();
-        List<String> removedNames = edit.getRemovedSegmentsList();
         if (edit.getExcludedCollectionIdsCount() > 0) {
-            return removedNames.containsAll(listCoveredDamage(manifest))
-                    && edit.getExcludedCollectionIdsList().stream()
-                            .filter(id -> !isExcluded(manifest, id))
-                            .noneMatch(id -> repair.getSubstitutesList().stream()
-                                    .anyMatch(segment -> SegmentCollections.containsId(segment, id)));
+            return removesCoveredDamage(manifest, manifest.getPartialRepair(), edit);
         }
-        return Collections.disjoint(removedNames, repair.getReplacedSegmentsList())
-                || rewritesReplacedSegments(manifest, edit)
-                || removedNames.containsAll(listCoveredDamage(manifest));
+        return listRepairs(manifest).stream()
+                .allMatch(
+                        repair -> Collections.disjoint(edit.getRemovedSegmentsList(), repair.getReplacedSegmentsList())
+                                || rewritesReplacedSegments(repair, edit)
+                                || removesCoveredDamage(manifest, repair, edit));
     }
 
-    /** Returns true if the substitutes also stand in for the segments that the edit adds. */
-    public static boolean rewritesReplacedSegments(PartitionManifest manifest, ManifestEdit edit) {
+    /** Makes {@code edit} the current partial repair, and keeps each earlier one that has rows which it lacks. */
+    public static PartitionManifest addRepair(PartitionManifest manifest, ManifestEdit edit) {
+        PartialRepair added = PartialRepair.newBuilder()
+                .addAllReplacedSegments(edit.getRemovedSegmentsList())
+                .addAllSubstitutes(edit.getAddedSegmentsList())
+                .addAllExcludedCollectionIds(edit.getExcludedCollectionIdsList())
+                .build();
+        return setRepairs(
+                manifest,
+                Stream.concat(
+                        Stream.of(added),
+                        listRepairs(manifest).stream()
+                                .filter(repair -> !removesCoveredDamage(manifest, repair, edit)
+                                        || excludesSubstitutedRows(repair, edit))));
+    }
+
+    /** Lets substitutes also stand in for the segments that {@code edit} adds, if they did for all that it removes. */
+    public static PartitionManifest extendRepairs(PartitionManifest manifest, ManifestEdit edit) {
+        return setRepairs(
+                manifest,
+                listRepairs(manifest).stream()
+                        .map(repair -> rewritesReplacedSegments(repair, edit)
+                                ? repair.toBuilder()
+                                        .addAllReplacedSegments(
+                                                Lists.transform(edit.getAddedSegmentsList(), SegmentInfo::getName))
+                                        .build()
+                                : repair));
+    }
+
+    /** A partial repair ends with the last damaged segment for which it stands in. */
+    public static PartitionManifest removeEndedRepairs(PartitionManifest manifest) {
+        return setRepairs(
+                manifest,
+                listRepairs(manifest).stream()
+                        .filter(repair -> !listCoveredDamage(manifest, repair).isEmpty()));
+    }
+
+    private static PartitionManifest setRepairs(PartitionManifest manifest, Stream<PartialRepair> newestFirst) {
+        List<PartialRepair> repairs = newestFirst.toList();
+        return repairs.isEmpty()
+                ? manifest.toBuilder().clearPartialRepair().build()
+                : manifest.toBuilder()
+                        .setPartialRepair(
+                                repairs.getFirst().toBuilder().addAllSuperseded(repairs.subList(1, repairs.size())))
+                        .build();
+    }
+
+    private static boolean removesCoveredDamage(PartitionManifest manifest, PartialRepair repair, ManifestEdit edit) {
+        return edit.getRemovedSegmentsList().containsAll(listCoveredDamage(manifest, repair));
+    }
+
+    private static boolean excludesSubstitutedRows(PartialRepair repair, ManifestEdit edit) {
+        return edit.getExcludedCollectionIdsList().stream()
+                .filter(id -> !repair.getExcludedCollectionIdsList().contains(id))
+                .anyMatch(id -> repair.getSubstitutesList().stream()
+                        .anyMatch(segment -> SegmentCollections.containsId(segment, id)));
+    }
+
+    private static boolean rewritesReplacedSegments(PartialRepair repair, ManifestEdit edit) {
         return edit.getFlushedTs() == 0
                 && edit.getRemovedSegmentsCount() > 0
-                && manifest.getPartialRepair().getReplacedSegmentsList().containsAll(edit.getRemovedSegmentsList());
+                && repair.getReplacedSegmentsList().containsAll(edit.getRemovedSegmentsList());
     }
 }

@@ -95,9 +95,7 @@ public final class DamageRecords {
     }
 
     static PartitionManifest removeObsoleteRecords(PartitionManifest edited) {
-        PartitionManifest manifest = PartialRepairs.listCoveredDamage(edited).isEmpty()
-                ? edited.toBuilder().clearPartialRepair().build()
-                : edited;
+        PartitionManifest manifest = PartialRepairs.removeEndedRepairs(edited);
         return manifest.toBuilder()
                 .clearDamage()
                 .addAllDamage(DamagedSegment.listSegments(manifest).stream()

@@ -7,7 +7,6 @@ import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.ManifestEdit;
-import io.tidemark.api.proto.PartialRepair;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.controller.proto.StateSnapshot;
@@ -97,24 +96,14 @@ public final class Manifests {
         if (!removedNames.isEmpty()) {
             mergeCount++;
         }
-        if (PartialRepairs.rewritesReplacedSegments(manifest, edit)) {
-            PartitionManifest.Builder extended = edited.toBuilder();
-            newSegments.forEach(segment -> extended.getPartialRepairBuilder().addReplacedSegments(segment.getName()));
-            edited = extended.build();
-        }
         newSegments.forEach(this::trackExpiry);
-        replaceManifest(DamageRecords.applyHorizons(edited, edit, ts), ts, changes);
+        replaceManifest(DamageRecords.applyHorizons(PartialRepairs.extendRepairs(edited, edit), edit, ts), ts, changes);
         return true;
     }
 
     private boolean applyPartialRepair(
             PartitionManifest manifest, ManifestEdit edit, long ts, ViewUpdate.Builder changes) {
-        PartitionManifest repaired = manifest.toBuilder()
-                .setPartialRepair(PartialRepair.newBuilder()
-                        .addAllReplacedSegments(edit.getRemovedSegmentsList())
-                        .addAllSubstitutes(edit.getAddedSegmentsList())
-                        .addAllExcludedCollectionIds(edit.getExcludedCollectionIdsList()))
-                .build();
+        PartitionManifest repaired = PartialRepairs.addRepair(manifest, edit);
         if (PartialRepairs.listCoveredDamage(repaired).isEmpty()) {
             // The objects have returned meanwhile.
             edit.getAddedSegmentsList().forEach(segment -> ledger.retireSegment(segment, 0));

@@ -41,7 +41,15 @@ public record PartitionRepairer(
             if (!isCurrent(target, manifest)) {
                 return ManifestEdit.getDefaultInstance();
             }
-            Replacement replacement = new SegmentRepair(this, workspace, backup, manifest, target).buildReplacement();
+            SegmentRepair repair = new SegmentRepair(this, workspace, backup, manifest, target);
+            Replacement replacement = repair.buildReplacement();
+            if (replacement == null) {
+                if (!target.isLost() && isSourcePending(target)) {
+                    return ManifestEdit.getDefaultInstance();
+                }
+                // Operators replace the collections of a lost segment, so this precedes the report.
+                replacement = repair.buildPartialRepair();
+            }
             if (replacement != null) {
                 return createEdit(target, replacement);
             }

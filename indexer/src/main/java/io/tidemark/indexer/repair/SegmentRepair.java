@@ -1,6 +1,7 @@
 package io.tidemark.indexer.repair;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.ManifestOrder;
@@ -11,6 +12,7 @@ import io.tidemark.api.log.CompactedLogException;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.PartialRepair;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
@@ -20,11 +22,15 @@ import io.tidemark.indexer.store.SegmentCache;
 import io.tidemark.integrity.DamagedObjectException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +50,15 @@ final class SegmentRepair {
     private final long logTruncatedTs;
     /** The manifest versions of the checkpoints that have failed as a base. */
     private final Set<Long> triedVersions = new HashSet<>();
+    /** The results of {@link #rebuildLoad} by its arguments, which each pass over the bases repeats. */
+    private final Map<List<Long>, @Nullable List<SegmentInfo>> rebuiltLoads = new HashMap<>();
 
     /** Whether the result may be a partial repair. */
     private boolean mayExclude;
+    /** The number of collections that a base may exclude in the current pass over the bases. */
+    private int maxExcludedCount;
+    /** The smallest number of exclusions for which the current pass has rejected a base. */
+    private int nextExcludedCount;
 
     SegmentRepair(
             PartitionRepairer context,
@@ -63,7 +75,7 @@ final class SegmentRepair {
         this.logTruncatedTs = view.getLogTruncatedTs();
     }
 
-    /** Tries the sources from the cheapest on. Returns null if none applies. */
+    /** Tries the sources from the cheapest on. Returns null if none repairs all collections. */
     @Nullable
     Replacement buildReplacement() throws IOException {
         // A substitute is in no edit, so only a replay replaces it.
@@ -80,50 +92,61 @@ final class SegmentRepair {
                 return rebuiltLoad;
             }
         }
-        Replacement replacement = tryBases();
-        if (replacement == null && needsPartialRepair()) {
-            mayExclude = true;
-            triedVersions.clear();
-            return tryBases();
+        return tryBases();
+    }
+
+    /**
+     * Uses the base that excludes the fewest collections. Intact substitutes are rewritten only to exclude fewer, so repairs end.
+     * Returns null if no base qualifies.
+     */
+    @Nullable
+    Replacement buildPartialRepair() throws IOException {
+        boolean isSubstitute = !manifest.getSegmentsList().contains(target.info());
+        if (!isSubstitute && (target.isHistory() || manifest.getLoadTs() == 0)) {
+            return null;
         }
-        return replacement;
+        long excludedCountLimit =
+                PartialRepairs.isReplaced(manifest, target.info().getName())
+                        ? manifest.getPartialRepair().getExcludedCollectionIdsList().stream()
+                                .filter(id -> !view.isCollectionDropped(id))
+                                .count()
+                        : Integer.MAX_VALUE;
+        mayExclude = true;
+        for (maxExcludedCount = 0; maxExcludedCount < excludedCountLimit; maxExcludedCount = nextExcludedCount) {
+            nextExcludedCount = Integer.MAX_VALUE;
+            triedVersions.clear();
+            Replacement replacement = tryBases();
+            if (replacement != null) {
+                return replacement;
+            }
+        }
+        return null;
     }
 
     private @Nullable Replacement tryBases() throws IOException {
-        if (manifest.hasPartialRepair()) {
-            PartitionManifest substituted = PartialRepairs.applySubstitutes(manifest);
-            for (PartitionManifest base : List.of(substituted, selectOlderSegments(substituted))) {
+        if (PartialRepairs.isSuperseded(manifest, target.info())) {
+            // Its rows of the excluded collections need the lost load, and the current substitutes have the others.
+            return null;
+        }
+        for (PartialRepair repair : PartialRepairs.listRepairs(manifest)) {
+            PartitionManifest substituted = PartialRepairs.applySubstitutes(manifest, repair);
+            for (PartitionManifest base : Iterables.concat(List.of(substituted), listOlderBases(substituted))) {
                 Replacement replacement = isContinuedByLog(base)
-                        ? tryReplay(
-                                "the partial repair and the log",
-                                base,
-                                manifest.getPartialRepair().getExcludedCollectionIdsList())
+                        ? tryReplay("the partial repair and the log", base, repair.getExcludedCollectionIdsList())
                         : null;
                 if (replacement != null) {
                     return replacement;
                 }
             }
         }
-        PartitionManifest olderSegments = selectOlderSegments(manifest);
-        Replacement replacement =
-                isContinuedByLog(olderSegments) ? tryReplay("the log", olderSegments, List.of()) : null;
+        for (PartitionManifest base : listOlderBases(manifest)) {
+            Replacement replacement = isContinuedByLog(base) ? tryReplay("the log", base, List.of()) : null;
+            if (replacement != null) {
+                return replacement;
+            }
+        }
         // Every later checkpoint has the damaged segment.
-        return replacement != null
-                ? replacement
-                : checkpoints.tryCheckpoints(target.damage().getDetectedTs(), this::tryCheckpoint);
-    }
-
-    /** A cache gets its turn first. Intact substitutes are rewritten only for an excluded collection whose objects have returned. */
-    private boolean needsPartialRepair() {
-        if (!manifest.getSegmentsList().contains(target.info())) {
-            return true;
-        }
-        if (target.isHistory() || !target.isLost() || manifest.getLoadTs() == 0) {
-            return false;
-        }
-        return !PartialRepairs.isReplaced(manifest, target.info().getName())
-                || manifest.getPartialRepair().getExcludedCollectionIdsList().stream()
-                        .anyMatch(id -> !view.isCollectionDropped(id) && hasIntactRows(id, manifest.getSegmentsList()));
+        return checkpoints.tryCheckpoints(target.damage().getDetectedTs(), this::tryCheckpoint);
     }
 
     /** Replaces the unmerged segment of a reindex, which needs no record of its own partition. */
@@ -152,10 +175,17 @@ final class SegmentRepair {
     }
 
     private @Nullable List<SegmentInfo> rebuildLoad(Collection collection, long boundTs) throws IOException {
-        return collection.getReindexSourcesCount() == 0
-                ? null
-                : new ReindexReplay(context, workspace, checkpoints, collection, target.partition())
-                        .rebuildLoad(boundTs);
+        if (collection.getReindexSourcesCount() == 0) {
+            return null;
+        }
+        List<Long> key = List.of(collection.getId(), boundTs);
+        if (!rebuiltLoads.containsKey(key)) {
+            rebuiltLoads.put(
+                    key,
+                    new ReindexReplay(context, workspace, checkpoints, collection, target.partition())
+                            .rebuildLoad(boundTs));
+        }
+        return rebuiltLoads.get(key);
     }
 
     private boolean hasText() {
@@ -185,15 +215,27 @@ final class SegmentRepair {
         return new Replacement(removed, workspace.uploadSegments(added));
     }
 
+    /** The patches of an older, lost load cannot be replayed, so a partial repair may have to begin before it. */
+    private List<PartitionManifest> listOlderBases(PartitionManifest whole) {
+        List<SegmentInfo> omitted = new ArrayList<>(List.of(target.info()));
+        PartitionManifest beforeTarget = selectOlderSegments(whole, omitted);
+        DamagedSegment.listSegments(whole).stream()
+                .filter(damaged -> mayExclude && !damaged.isHistory())
+                .forEach(damaged -> omitted.add(damaged.info()));
+        return Stream.of(beforeTarget, selectOlderSegments(whole, omitted))
+                .distinct()
+                .toList();
+    }
+
     /**
-     * Returns the longest part of {@code whole} before the target that is a manifest in its own right. It ends at a bound
+     * Returns the longest part of {@code whole} before all of {@code omitted} that is a manifest in its own right. It ends at a bound
      * of an ordinary segment that no history segment spans.
      */
-    private PartitionManifest selectOlderSegments(PartitionManifest whole) {
+    private PartitionManifest selectOlderSegments(PartitionManifest whole, List<SegmentInfo> omitted) {
         List<SegmentInfo> segments = whole.getSegmentsList();
         long flushedTs = MergePolicy.listOrdinarySegments(segments).stream()
                 .flatMapToLong(segment -> LongStream.of(segment.getAfterTs(), segment.getThroughTs()))
-                .filter(ts -> ts <= target.info().getAfterTs())
+                .filter(ts -> omitted.stream().allMatch(segment -> ts <= segment.getAfterTs()))
                 .filter(ts -> segments.stream()
                         .noneMatch(segment -> segment.getAfterTs() < ts && ts < segment.getThroughTs()))
                 .max()
@@ -202,7 +244,7 @@ final class SegmentRepair {
                 .setPartition(target.partition())
                 .setFlushedTs(flushedTs)
                 .addAllSegments(segments.stream()
-                        .filter(segment -> segment.getThroughTs() <= flushedTs && !segment.equals(target.info()))
+                        .filter(segment -> segment.getThroughTs() <= flushedTs && !omitted.contains(segment))
                         .toList())
                 .build();
     }
@@ -228,12 +270,15 @@ final class SegmentRepair {
         Replacement replacement = base.getSegmentsList().contains(target.info())
                 ? null
                 : tryReplay(key + " and the log", base, List.of());
-        return replacement != null || !base.hasPartialRepair()
-                ? replacement
-                : tryReplay(
+        for (PartialRepair repair : PartialRepairs.listRepairs(base)) {
+            if (replacement == null) {
+                replacement = tryReplay(
                         "the partial repair of " + key + " and the log",
-                        PartialRepairs.applySubstitutes(base),
-                        base.getPartialRepair().getExcludedCollectionIdsList());
+                        PartialRepairs.applySubstitutes(base, repair),
+                        repair.getExcludedCollectionIdsList());
+            }
+        }
+        return replacement;
     }
 
     /**
@@ -254,6 +299,10 @@ final class SegmentRepair {
                     target.info().getName(),
                     source,
                     loads.excludedIds());
+            return null;
+        }
+        if (loads.excludedIds().size() > maxExcludedCount) {
+            nextExcludedCount = Math.min(nextExcludedCount, loads.excludedIds().size());
             return null;
         }
         if (!isPermitted(new Replacement(replay.listReplacedSegments(), List.of(), loads.excludedIds()))) {
@@ -283,10 +332,16 @@ final class SegmentRepair {
     private MissingLoads resolveMissingLoads(PartitionManifest base, List<Long> omittedIds, LogReplay replay)
             throws IOException {
         MissingLoads loads = new MissingLoads(new ArrayList<>(), new TreeSet<>(), new TreeSet<>());
-        Set<Long> unloadedIds = new TreeSet<>(omittedIds);
+        Consumer<Long> addUnloadedId = id ->
+                (hasIntactRows(id, replay.listReplacedSegments()) ? loads.copiedIds() : loads.excludedIds()).add(id);
+        omittedIds.stream().filter(id -> !view.isCollectionDropped(id)).forEach(addUnloadedId);
         for (Collection collection : listMissingLoads(base)) {
             if (omittedIds.contains(collection.getId())) {
                 continue;
+            }
+            if (collection.getReindexSourcesCount() > 0 && loads.excludedIds().size() > maxExcludedCount) {
+                // This pass rejects the base, so no load is built again.
+                break;
             }
             Optional<SegmentInfo> intact = streamSegments(manifest, collection)
                     .filter(segment -> segment.getLoadTs() != 0 && !segment.equals(target.info()))
@@ -295,17 +350,11 @@ final class SegmentRepair {
             List<SegmentInfo> loaded =
                     intact.isPresent() ? List.of(intact.get()) : rebuildLoad(collection, replay.getSharedThroughTs());
             if (loaded == null) {
-                unloadedIds.add(collection.getId());
+                addUnloadedId.accept(collection.getId());
             } else {
                 loads.segments().addAll(loaded);
             }
         }
-        unloadedIds.stream()
-                .filter(id -> !view.isCollectionDropped(id))
-                .forEach(id -> (hasIntactRows(id, replay.listReplacedSegments())
-                                ? loads.copiedIds()
-                                : loads.excludedIds())
-                        .add(id));
         return loads;
     }
 
@@ -328,13 +377,14 @@ final class SegmentRepair {
         return String.valueOf(cause.getMessage());
     }
 
-    /** Returns the live collections of which the manifest may have bulk-loaded rows that {@code base} lacks, as the log does. */
+    /** Returns the live collections of which the manifest may have bulk-loaded rows that {@code base} lacks, as the log does. Reindexed ones are last. */
     private List<Collection> listMissingLoads(PartitionManifest base) {
         return manifest.getSegmentsList().stream()
                 .flatMapToLong(SegmentCollections::streamIds)
                 .distinct()
                 .mapToObj(view::findCollectionById)
                 .filter(collection -> collection != null && lacksLoad(base, collection))
+                .sorted(Comparator.comparingInt(Collection::getReindexSourcesCount))
                 .toList();
     }
 

@@ -471,7 +471,9 @@ final class Replica {
 
     /** Returns none unless a segment is lost, because a repair ends soon, and an incomplete replica is loaded twice. */
     private List<DamagedSegment> listUnavailableSegments(PartitionManifest manifest) throws IOException {
-        List<DamagedSegment> damaged = DamagedSegment.listSegments(manifest);
+        List<DamagedSegment> damaged = DamagedSegment.listSegments(manifest).stream()
+                .filter(segment -> !PartialRepairs.isSuperseded(manifest, segment.info()))
+                .toList();
         List<DamagedSegment> unavailable = new ArrayList<>();
         if (damaged.stream().anyMatch(DamagedSegment::isLost)) {
             for (DamagedSegment segment : damaged) {

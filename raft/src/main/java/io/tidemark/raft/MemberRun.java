@@ -16,7 +16,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each run has a generation. Every message carries it, with the highest that the sender knows of each member. A peer records a
  * starting run's generation before it reads its own status, and from then on ignores the requests and replies of lower ones. So
- * whatever an earlier run has contributed is within the bounds of the {@link RecoveryGuard}. Thread-safe.
+ * whatever an earlier run has contributed is within the bounds of the {@link RecoveryGuard}.
+ *
+ * <p>Generations are kept by address, because a wrong command line can give a node another member's id at first. Thread-safe.
  */
 final class MemberRun {
     private static final Logger LOG = LoggerFactory.getLogger(MemberRun.class);
@@ -24,23 +26,25 @@ final class MemberRun {
     private static final int MAX_GENERATION_STEP = 1_000_000;
 
     private final String groupName;
+    private final String address;
     private final int memberId;
     private final long generation;
-    private final ConcurrentMap<Integer, Long> latestGenerations;
+    private final ConcurrentMap<String, Long> latestGenerations;
     private final RateLimiter warningRate = RateLimiter.create(0.1);
     private volatile boolean needsRestart;
 
-    /** @param latestGenerations by member id; shared by the runs of this member in this process */
-    MemberRun(String groupName, int memberId, ConcurrentMap<Integer, Long> latestGenerations) {
+    /** @param latestGenerations by address; shared by the runs of this member in this process */
+    MemberRun(String groupName, String address, int memberId, ConcurrentMap<String, Long> latestGenerations) {
         this.groupName = groupName;
+        this.address = address;
         this.memberId = memberId;
         this.latestGenerations = latestGenerations;
         // The wall clock only saves a restart. A run with too low a generation learns that from its peers' statuses.
         generation = Math.max(
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
-                latestGenerations.getOrDefault(memberId, 0L)
+                latestGenerations.getOrDefault(address, 0L)
                         + ThreadLocalRandom.current().nextInt(1, MAX_GENERATION_STEP));
-        latestGenerations.merge(memberId, generation, Math::max);
+        latestGenerations.merge(address, generation, Math::max);
     }
 
     int getMemberId() {
@@ -49,7 +53,7 @@ final class MemberRun {
 
     RunGenerations buildGenerations() {
         return RunGenerations.newBuilder()
-                .setSenderId(memberId)
+                .setSenderAddress(address)
                 .setSenderGeneration(generation)
                 .putAllLatest(latestGenerations)
                 .build();
@@ -61,7 +65,7 @@ final class MemberRun {
      */
     void recordRequest(RunGenerations request) {
         recordGenerations(request);
-        if (request.getLatestOrDefault(memberId, 0) > generation) {
+        if (request.getLatestOrDefault(address, 0) > generation) {
             needsRestart = true;
         }
     }
@@ -69,8 +73,8 @@ final class MemberRun {
     /** Records the generations of a request or a reply, and throws if its sender or this run is superseded. */
     void checkMessage(RunGenerations message) throws IOException {
         recordGenerations(message);
-        if (message.getSenderGeneration() < latestGenerations.getOrDefault(message.getSenderId(), 0L)) {
-            throw new IOException("A later process runs as member " + message.getSenderId() + " of " + groupName);
+        if (message.getSenderGeneration() < latestGenerations.getOrDefault(message.getSenderAddress(), 0L)) {
+            throw new IOException("A later process runs at " + message.getSenderAddress() + " in " + groupName);
         }
         if (isSuperseded()) {
             String description = "A later process has started as this member of " + groupName;
@@ -82,11 +86,11 @@ final class MemberRun {
     }
 
     private void recordGenerations(RunGenerations message) {
-        message.getLatestMap().forEach((id, latest) -> latestGenerations.merge(id, latest, Math::max));
+        message.getLatestMap().forEach((key, latest) -> latestGenerations.merge(key, latest, Math::max));
     }
 
     private boolean isSuperseded() {
-        return latestGenerations.getOrDefault(memberId, 0L) > generation;
+        return latestGenerations.getOrDefault(address, 0L) > generation;
     }
 
     /** @param isStarting true while the guard waits for replies. The run has then done nothing, and may be the later one. */

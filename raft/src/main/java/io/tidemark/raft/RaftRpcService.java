@@ -146,7 +146,7 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
                         ? CompletableFuture.completedFuture(status.build())
                         : runHandler(request.getGroupName(), membership, member -> {
                             // Fences the caller's earlier runs first, so that the status has all that they contributed.
-                            // With another membership, the caller's member ids mean other nodes.
+                            // A caller with another membership ignores the status.
                             if (membership.equals(request.getMembership())) {
                                 member.getRun().recordRequest(request.getGenerations());
                             }

@@ -5,7 +5,6 @@ import io.tidemark.api.proto.NodeReport;
 import io.tidemark.node.NodeContext;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -39,8 +38,7 @@ public final class RatisHost implements RaftHost {
         Path directory = getDirectory(membership.getGroupName());
         ReplayFilter filter = new ReplayFilter(stateMachine);
         FullDiskRecovery recovery = new FullDiskRecovery(directory, failureHandler);
-        // A wrong command line can give this node another member's id at first. Peers must not learn of that run.
-        Map<Integer, ConcurrentMap<Integer, Long>> generationsByOwnId = new ConcurrentHashMap<>();
+        ConcurrentMap<String, Long> latestGenerations = new ConcurrentHashMap<>();
         GroupSupervisor group = new GroupSupervisor(
                 context,
                 membership,
@@ -49,8 +47,9 @@ public final class RatisHost implements RaftHost {
                         known,
                         new MemberRun(
                                 membership.getGroupName(),
+                                context.getConfig().getAddress(),
                                 memberId,
-                                generationsByOwnId.computeIfAbsent(memberId, _ -> new ConcurrentHashMap<>())),
+                                latestGenerations),
                         directory,
                         filter,
                         recovery),

@@ -13,6 +13,7 @@ import io.tidemark.raft.proto.RunGenerations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.util.introspection.FieldSupport;
@@ -84,13 +85,34 @@ class SupersededRunTest {
                     .getMemberStatus(MemberStatusRequest.newBuilder()
                             .setGroupName("test")
                             .setMembership(group.nodes[leader].member().getMembership())
-                            .setGenerations(RunGenerations.newBuilder().putLatest(follower, generation))
+                            .setGenerations(
+                                    RunGenerations.newBuilder().putLatest(group.addresses.get(follower), generation))
                             .build());
             group.checkReplication(values);
             group.stopNode(follower);
             group.startNode(follower);
             group.checkReplication(values);
         }
+    }
+
+    @Test
+    void spareWithTheIndexOfAMemberDoesNotFenceIt() throws IOException {
+        RatisMember member = group.getRatisMember(2);
+        group.startNode(3, List.of(group.addresses.get(4), group.addresses.get(5), group.addresses.get(3)));
+        RecoveryGuard guard = group.getRatisMember(3).getGuard();
+        RaftMember supervisor = group.nodes[3].member();
+
+        // The monitor keeps the supervisor from closing the run with member id 2.
+        synchronized (supervisor) {
+            supervisor.updateMembership(group.nodes[0].member().getMembership());
+            AWAIT.alias("the reply of node 0")
+                    .until(() -> Collections.disjoint(
+                            guard.listPendingMembers(), List.of(group.addresses.get(0), group.addresses.get(4))));
+        }
+        group.stopNode(3);
+
+        group.checkReplication(values);
+        assertThat(group.getRatisMember(2)).as("the run of member 2").isSameAs(member);
     }
 
     private boolean isStoredBySecondProcess(String value) throws IOException {

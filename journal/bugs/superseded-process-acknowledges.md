@@ -13,10 +13,11 @@ together could each win at one peer.
 
 A generation is the wall clock, or above the highest known. A run that is too low learns that from a status and starts again, so no clock affects safety. A running member starts again only if a peer that
 knows a higher generation still calls it. The process that the peers reach thus wins, and requests that waited in a socket restart nothing.
+Two later corrections are in [new-node-fences-other-member.md](new-node-fences-other-member.md) and [unreachable-duplicate-stops-member.md](unreachable-duplicate-stops-member.md).
 
 **What remains.** Generations are in memory, and a restarted peer learns them from both others. If both peers restart, and each then reaches another of the two processes, they tell them
 apart only after their first exchange that follows those replies.
 
-**Cost.** About 50 bytes in each Raft message. A member whose wall clock has gone back opens its log twice.
+**Cost.** The generations in each Raft message. A member whose wall clock has gone back opens its log twice.
 
 **Test.** `SupersededRunTest`.

@@ -51,6 +51,11 @@ final class MemberRun {
         return memberId;
     }
 
+    /** Returns 0 if no run of {@code memberAddress} is known. */
+    long getLatestGeneration(String memberAddress) {
+        return latestGenerations.getOrDefault(memberAddress, 0L);
+    }
+
     RunGenerations buildGenerations() {
         return RunGenerations.newBuilder()
                 .setSenderAddress(address)
@@ -73,7 +78,7 @@ final class MemberRun {
     /** Records the generations of a request or a reply, and throws if its sender or this run is superseded. */
     void checkMessage(RunGenerations message) throws IOException {
         recordGenerations(message);
-        if (message.getSenderGeneration() < latestGenerations.getOrDefault(message.getSenderAddress(), 0L)) {
+        if (message.getSenderGeneration() < getLatestGeneration(message.getSenderAddress())) {
             throw new IOException("A later process runs at " + message.getSenderAddress() + " in " + groupName);
         }
         if (isSuperseded()) {
@@ -90,7 +95,7 @@ final class MemberRun {
     }
 
     private boolean isSuperseded() {
-        return latestGenerations.getOrDefault(address, 0L) > generation;
+        return getLatestGeneration(address) > generation;
     }
 
     /** @param isStarting true while the guard waits for replies. The run has then done nothing, and may be the later one. */

@@ -227,6 +227,11 @@ final class PeerPoller implements Runnable {
                     + Memberships.listAddresses(status.getMembership(), Memberships.ACTIVE) + ", and this node has "
                     + Memberships.listAddresses(polled, Memberships.ACTIVE);
         }
+        if (status.getIsCallerDuplicate()) {
+            excludedAddresses.remove(address);
+            return "reaches this process at " + context.getConfig().getAddress()
+                    + ". It reaches another process there: stop one of the two";
+        }
         try {
             run.checkMessage(status.getGenerations());
         } catch (IOException failure) {

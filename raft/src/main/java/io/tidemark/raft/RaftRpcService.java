@@ -5,6 +5,7 @@ import io.grpc.stub.StreamObserver;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.MemberReport;
+import io.tidemark.node.NodeContext;
 import io.tidemark.raft.proto.ExcludeMemberRequest;
 import io.tidemark.raft.proto.ExcludeMemberResponse;
 import io.tidemark.raft.proto.MemberStatus;
@@ -34,6 +35,11 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
     private final Map<String, GroupSupervisor> groups = new ConcurrentHashMap<>();
     private final Set<String> excludedAddresses = ConcurrentHashMap.newKeySet();
+    private final DuplicateDetector duplicateDetector;
+
+    RaftRpcService(NodeContext context) {
+        duplicateDetector = new DuplicateDetector(context);
+    }
 
     /** A log shard starts only once the controller group is back, so an exclusion also covers later groups. */
     Set<String> getExcludedAddresses() {
@@ -139,23 +145,39 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
                 ? request.getMembership()
                 : Memberships.selectLatest(group.getMembership(), request.getMembership());
         MemberStatus.Builder status = MemberStatus.newBuilder().setMembership(membership);
-        boolean isCallerOutdated =
-                membership.getVersion() > request.getMembership().getVersion();
+        RatisMember member = group == null ? null : group.findMember();
+        if (membership.getVersion() > request.getMembership().getVersion()) {
+            if (member != null) {
+                status.setGenerations(member.getRun().buildGenerations());
+            }
+            CallStreams.serveCall(CompletableFuture.completedFuture(status.build()), observer);
+            return;
+        }
+        CompletableFuture<Boolean> detection = member == null
+                ? CompletableFuture.completedFuture(false)
+                : duplicateDetector.detectDuplicate(member.getRun(), membership, request.getGenerations());
         CallStreams.serveCall(
-                isCallerOutdated
-                        ? CompletableFuture.completedFuture(status.build())
-                        : runHandler(request.getGroupName(), membership, member -> {
-                            // Fences the caller's earlier runs first, so that the status has all that they contributed.
-                            // A caller with another membership ignores the status.
-                            if (membership.equals(request.getMembership())) {
-                                member.getRun().recordRequest(request.getGenerations());
-                            }
-                            status.addAllDepartedMemberIds(member.listDepartedMemberIds());
-                            return CompletableFuture.completedFuture(status.mergeFrom(member.getStatus())
-                                    .setGenerations(member.getRun().buildGenerations())
-                                    .build());
-                        }),
+                detection.thenCompose(isDuplicate -> isDuplicate
+                        ? CompletableFuture.completedFuture(
+                                status.setIsCallerDuplicate(true).build())
+                        : readStatus(request, membership)),
                 observer);
+    }
+
+    private CompletableFuture<MemberStatus> readStatus(MemberStatusRequest request, GroupMembership membership) {
+        return runHandler(request.getGroupName(), membership, member -> {
+            // Fences the caller's earlier runs first, so that the status has all that they contributed.
+            // A caller with another membership ignores the status.
+            if (membership.equals(request.getMembership())) {
+                member.getRun().recordRequest(request.getGenerations());
+            }
+            return CompletableFuture.completedFuture(MemberStatus.newBuilder()
+                    .setMembership(membership)
+                    .addAllDepartedMemberIds(member.listDepartedMemberIds())
+                    .mergeFrom(member.getStatus())
+                    .setGenerations(member.getRun().buildGenerations())
+                    .build());
+        });
     }
 
     @Override

@@ -14,12 +14,13 @@ import java.util.function.Consumer;
 public final class RatisHost implements RaftHost {
     private final NodeContext context;
     private final Consumer<Throwable> failureHandler;
-    private final RaftRpcService service = new RaftRpcService();
+    private final RaftRpcService service;
 
     /** @param failureHandler called when a member cannot go on, as after an I/O error; it must stop the process */
     public RatisHost(NodeContext context, Consumer<Throwable> failureHandler) {
         this.context = context;
         this.failureHandler = failureHandler;
+        service = new RaftRpcService(context);
         context.addService(service);
     }
 

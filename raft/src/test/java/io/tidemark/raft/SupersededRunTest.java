@@ -3,6 +3,7 @@ package io.tidemark.raft;
 import static io.tidemark.raft.RaftGroupFixture.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.grpc.Server;
 import io.tidemark.raft.RaftGroupFixture.ListState;
@@ -15,7 +16,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,6 +117,35 @@ class SupersededRunTest {
 
         group.checkReplication(values);
         assertThat(group.getRatisMember(2)).as("the run of member 2").isSameAs(member);
+    }
+
+    @Test
+    void duplicateThatNoPeerReachesDoesNotFenceTheMember() throws IOException {
+        int leader = group.waitForLeader();
+        int follower = (leader + 1) % 3;
+        RatisMember member = group.getRatisMember(follower);
+        String address = group.addresses.get(follower);
+        group.stopNode((leader + 2) % 3);
+
+        Path directory = root.resolve("duplicate");
+        String leaderAddress = group.addresses.get(leader);
+        // A reply ends the exclusion of its sender.
+        Set<String> excludedAddresses = Sets.newConcurrentHashSet(List.of(leaderAddress));
+
+        try (RatisMember duplicate = new RatisMember(
+                group.nodes[follower].context(),
+                new KnownMembership(group.nodes[follower].member().getMembership(), () -> {}),
+                new MemberRun("test", address, follower, new ConcurrentHashMap<>(Map.of(address, 1L << 60))),
+                excludedAddresses,
+                directory,
+                new ListState(),
+                new FullDiskRecovery(directory, group.failures::add))) {
+            AWAIT.alias("the leader's reply").until(excludedAddresses::isEmpty);
+            assertThat(duplicate.getGuard().listPendingMembers()).contains(leaderAddress);
+        }
+
+        group.checkReplication(values);
+        assertThat(group.getRatisMember(follower)).as("the follower's run").isSameAs(member);
     }
 
     private boolean isStoredBySecondProcess(String value) throws IOException {

@@ -4,7 +4,6 @@ import io.tidemark.api.Limits;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.ConditionalDelete;
-import io.tidemark.client.Filter;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.Hit;
 import io.tidemark.client.MatchMode;
@@ -21,7 +20,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -139,28 +137,13 @@ public final class DeleteCommand implements Callable<Integer> {
         }
     }
 
-    /** These are deleted last. A repetition of an interrupted run would otherwise take their fields for misspelled ones. */
+    /** These are deleted last. A repetition of an interrupted run would otherwise take their fields or types for mistaken ones. */
     private Set<String> findDocumentForEachField(TidemarkClient client, SearchRequest search) {
-        return streamFields(Objects.requireNonNull(search.filter()))
-                .distinct()
-                .map(field -> search.withFilter(new Filter.Exists(field, true))
-                        .withMinTs(latestTs)
-                        .withLimit(1))
+        return FieldProbes.streamProbes(Objects.requireNonNull(search.filter()))
+                .map(probe -> search.withFilter(probe).withMinTs(latestTs).withLimit(1))
                 .flatMap(request -> client.search(collection, request).hits().stream())
                 .map(Hit::id)
                 .collect(Collectors.toSet());
-    }
-
-    private static Stream<String> streamFields(Filter filter) {
-        return switch (filter) {
-            case Filter.Equal equal -> Stream.of(equal.field());
-            case Filter.In in -> Stream.of(in.field());
-            case Filter.Range range -> Stream.of(range.field());
-            case Filter.Exists exists -> Stream.of(exists.field());
-            case Filter.And and -> and.and().stream().flatMap(DeleteCommand::streamFields);
-            case Filter.Or or -> or.or().stream().flatMap(DeleteCommand::streamFields);
-            case Filter.Not not -> streamFields(not.not());
-        };
     }
 
     /** Under {@code not} or {@code "exists": false}, a misspelled field matches every document. */

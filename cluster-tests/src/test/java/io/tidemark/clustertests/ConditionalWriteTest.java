@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
 
 class ConditionalWriteTest {
     private static final DenseVector OLD_VECTOR = DenseVector.of(1, 0);
@@ -201,18 +202,41 @@ class ConditionalWriteTest {
         long writeTs = client.write("continued", WriteRequest.ofUpserts(documents));
         String filter = "{\"or\": [{\"field\": \"status\", \"eq\": \"closed\"}, {\"field\": \"spam\", \"eq\": true}]}";
 
+        checkLastRequest("continued", filter, writeTs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"true", "-404", "0.5", "\"yes\""})
+    void deleteByFilterRemovesTheLastDocumentWithAnOperandTypeInItsLastRequest(String operand) {
+        String name = "continued-" + Integer.toHexString(operand.hashCode());
+        client.createCollection(name);
+        Object value = JsonMapper.shared().readValue(operand, Object.class);
+        List<Document> documents = IntStream.range(0, 1_500)
+                .mapToObj(index -> new Document(
+                        "t-%04d".formatted(index), "", index == 0 ? Map.of("spam", value) : Map.of("status", "closed")))
+                .toList();
+        // This one has the field with another type, and stays.
+        client.write(
+                name,
+                WriteRequest.ofUpserts(List.of(
+                        new Document("a", "", Map.of("spam", value instanceof String ? 1 : "no")))));
+        long writeTs = client.write(name, WriteRequest.ofUpserts(documents));
+        String filter = "{\"or\": [{\"field\": \"status\", \"eq\": \"closed\"}, {\"field\": \"spam\", \"eq\": "
+                + operand + "}]}";
+
+        checkLastRequest(name, filter, writeTs);
+    }
+
+    private static void checkLastRequest(String name, String filter, long writeTs) {
         assertThat(CommandResult.runCommand(
-                                cluster.getBrokers().getFirst(),
-                                "delete",
-                                "--collection=continued",
-                                "--filter=" + filter)
+                                cluster.getBrokers().getFirst(), "delete", "--collection=" + name, "--filter=" + filter)
                         .requireSuccess())
                 .startsWith("Deleted 1500 documents");
 
-        long endTs = client.getCollection("continued").snapshotTs();
+        long endTs = client.getCollection(name).snapshotTs();
         List<String> lastIds = List.of();
         for (long afterTs = writeTs; afterTs < endTs; ) {
-            ChangesResponse page = client.getChanges("continued", afterTs, 100);
+            ChangesResponse page = client.getChanges(name, afterTs, 100);
             lastIds = page.changes().isEmpty()
                     ? lastIds
                     : page.changes().getLast().deletes();

@@ -12,8 +12,9 @@ So at each peer, whatever an earlier run contributed precedes the status that bo
 together could each win at one peer.
 
 A generation is the wall clock, or above the highest known. A run that is too low learns that from a status and starts again, so no clock affects safety. A running member starts again only if a peer that
-knows a higher generation still calls it. The process that the peers reach thus wins, and requests that waited in a socket restart nothing.
-Two later corrections are in [new-node-fences-other-member.md](new-node-fences-other-member.md) and [unreachable-duplicate-stops-member.md](unreachable-duplicate-stops-member.md).
+knows a higher generation still calls it. That was meant to let the process that the peers reach win, but it was not enough.
+The corrections are in [new-node-fences-other-member.md](new-node-fences-other-member.md), [unreachable-duplicate-stops-member.md](unreachable-duplicate-stops-member.md) and
+[resumed-process-fences-successor.md](resumed-process-fences-successor.md).
 
 **What remains.** Generations are in memory, and a restarted peer learns them from both others. If both peers restart, and each then reaches another of the two processes, they tell them
 apart only after their first exchange that follows those replies.

@@ -123,7 +123,10 @@ public final class ReadOpener {
             long selectedNanos = System.nanoTime();
             context.stages().recordDuration(Stage.SNAPSHOT, selectedNanos - startNanos);
             Permit permit = acquirePermit(
-                    new ReadClass(collection.getId(), isExpensive), partitions, deadline, selectedNanos - startNanos);
+                    new ReadClass(collection.getId(), isExpensive, lanes.contains(Lane.VECTOR)),
+                    partitions,
+                    deadline,
+                    selectedNanos - startNanos);
             context.stages().recordDuration(Stage.ADMISSION, System.nanoTime() - selectedNanos);
             return new SnapshotRead(
                     context,

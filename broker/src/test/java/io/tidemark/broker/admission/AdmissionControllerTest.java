@@ -14,7 +14,7 @@ class AdmissionControllerTest {
     @Test
     void blocksAtTheLimitAndRefusesBeforeTheTimeout() {
         AdmissionController admission = new AdmissionController(() -> 0);
-        ReadClass readClass = new ReadClass(1, true);
+        ReadClass readClass = new ReadClass(1, true, true);
         List<Permit> permits = Stream.generate(() -> admission.acquirePermit(readClass, Deadline.startNow(1), 0))
                 .limit(ReadQueue.MIN_CLASS_LIMIT)
                 .toList();
@@ -22,9 +22,11 @@ class AdmissionControllerTest {
         assertThatThrownBy(() -> admission.acquirePermit(readClass, Deadline.startNow(5), 0))
                 .hasMessageContaining("at capacity");
         admission
-                .acquirePermit(new ReadClass(1, false), Deadline.startNow(1), 0)
+                .acquirePermit(new ReadClass(1, false, true), Deadline.startNow(1), 0)
                 .close();
-        admission.acquirePermit(new ReadClass(2, true), Deadline.startNow(1), 0).close();
+        admission
+                .acquirePermit(new ReadClass(2, true, true), Deadline.startNow(1), 0)
+                .close();
 
         CompletableFuture<Permit> queued = CompletableFuture.supplyAsync(
                 () -> admission.acquirePermit(readClass, Deadline.startNow(600_000), 0), Thread::startVirtualThread);

@@ -9,6 +9,7 @@ import io.tidemark.broker.admission.ReadQueue.WriteDecision;
 import io.tidemark.broker.admission.ReadQueueSimulation.Outcome;
 import io.tidemark.broker.admission.ReadQueueSimulation.SimulatedServer;
 import io.tidemark.query.Deadline;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
@@ -313,9 +314,22 @@ class ReadQueueTest {
         blocked.forEach(ticket -> queue.finishRead(ticket, ReaderLoad.getDefaultInstance(), 0));
     }
 
+    @Test
+    @ExpectedFailure(bug = "stalled_tenants_refuse_other_collection", message = "the read of another collection")
+    void oneBlockedReadInEachOfManyCollectionsLeavesAnotherOneRead() {
+        server.roundTripNanos = 0;
+        List<ReadTicket> tickets = IntStream.rangeClosed(0, ReadQueue.MIN_SHARED_LIMIT)
+                .mapToObj(collectionId -> offerReads(collectionId, 1).getFirst())
+                .toList();
+        ReadTicket.State state = tickets.getLast().state;
+        tickets.forEach(ticket -> queue.finishRead(ticket, ReaderLoad.getDefaultInstance(), 0));
+
+        assertThat(state).as("the read of another collection").isEqualTo(ReadTicket.State.RUNNING);
+    }
+
     private List<ReadTicket> offerReads(long collectionId, int readCount) {
-        List<ReadTicket> tickets = Stream.generate(() ->
-                        new ReadTicket(new ReadClass(collectionId, false), new Deadline(0, 1_000), 0, 0, () -> {}))
+        List<ReadTicket> tickets = Stream.generate(() -> new ReadTicket(
+                        new ReadClass(collectionId, false, true), new Deadline(0, 1_000), 0, 0, () -> {}))
                 .limit(readCount)
                 .toList();
         tickets.forEach(ticket -> queue.offerRead(ticket, 0));

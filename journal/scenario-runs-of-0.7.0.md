@@ -10,5 +10,9 @@ all 32 cores together waited for the host. **No goodput was searched:** each is 
 | `overload` | `2105ae80` | 4,500 | 1 | Passed: answers 119 ms, refusals 44 ms, acknowledgments 106 ms; 5,357 answers a second |
 | `slow-partition` | `2105ae80` | 3,500 | 3 | Passed. The query p99 was 44 to 63 ms by phase. All 5,827 refusals named the frozen partition. |
 | `pinned-cursors` | `2105ae80` | 5,900 | 1,762 | Failed: 41,491 queries and 51,435 writes refused, 4,934 failed pages. Steal reached 51% of all cores. The last two restarts had almost none, and no query was refused there. |
+| `pinned-cursors` | `2105ae80` | 5,900 | 272 | Stopped in the warm-up, by a rule set before the run: 30 s with at least 10% of steal |
+| `pinned-cursors` | `2105ae80` | 5,900 | 5 | Passed: query p99 135 ms, write p99 120 ms. No refusal, and none of 30,601 cursors failed or shifted. 647 writes got no response when a broker was killed. |
+| `pinned-cursors` | `2105ae80` | 5,900 | 2 | Passed: 105 and 118 ms; no refusal, 494 writes without a response |
+| `slow-partition` | `2105ae80` | 3,500 | 11 | Passed: 49 to 66 ms by phase. All 5,762 refusals named the frozen partition. |
 
 Before these, the draft ran `overload` with 100,000 documents on 3 cores of a shared machine, to check the readers' reports. It failed the three latency gates and `refusal_code`.

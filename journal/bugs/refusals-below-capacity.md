@@ -14,6 +14,8 @@ This covers `low_capacity_lasts_until_expiry`, `slow_reads_shrink_limit` and `su
 | Any read that waited in vain refused the whole backlog, and cut the waits and the writes for 1 s. | A timeout starts no shedding, and shedding ends when no read has waited for 200 ms. |
 | A refusal named only the outages that lasted until the read arrived. | It also names those of the 5 s before, and says which kind it is. |
 
+Both scenarios have since [passed twice](../scenario-runs-of-0.7.0.md).
+
 **Cost.** Queries and results have a few more bytes, and a busy broker reads `/proc` ten times a second. A mild overload has slower answers. An [earlier fix](../load-rule.md#a-capacity-that-must-be-confirmed) was reverted.
 
 **Tests.** The 20 former expected failures of `CapacityMeasurementTest`; `TwoBrokerTest`; `ReadQueueTest.readsThatTimeOutInAPauseRefuseNoOtherReadOrWrite` and `aBurstSoonAfterAnOverloadIsNotRefused`;

@@ -159,6 +159,11 @@ public final class BackupCopier {
                 options.concurrency(),
                 object -> findDefect(target.getStore(), object)
                         .ifPresent(defect -> defectsByKey.put(object.getKey(), defect)));
+        if (!defectsByKey.isEmpty()) {
+            // The repeated copy and its expiry must find these defects too.
+            trustsSizes = false;
+            finishedKeys.removeAll(defectsByKey.keySet());
+        }
         int deletedCount = new BackupExpiry(target, new Result(pending, 0, 0, defectsByKey))
                 .deleteBeforeCommit(retention, Set.copyOf(source.listKeys("")));
         messages.accept("Deleted " + deletedCount + " expired backups; repeating the copy");

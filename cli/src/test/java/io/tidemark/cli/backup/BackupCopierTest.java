@@ -123,6 +123,21 @@ class BackupCopierTest {
     }
 
     @Test
+    void aFullLocationCopiesAnObjectAgainThatItHasFoundCorrupt() throws Exception {
+        for (int sequence = 2; sequence <= 6; sequence += 2) {
+            replaceSegments(1, sequence);
+            runBackup(target, UNLIMITED);
+        }
+        damageObject(targetDirectory.resolve(formatKey(6)), "corrupt");
+        replaceSegments(1, 6, 8);
+        verification = Verification.NEW;
+
+        runBackup(limitObjectCount(4), Duration.ZERO);
+
+        assertThat(targetDirectory.resolve(formatKey(6))).hasBinaryContent(createContent(formatKey(6)));
+    }
+
+    @Test
     void aLocationThatStaysFullKeepsTheLastIntactBackup() throws Exception {
         for (int sequence = 2; sequence <= 6; sequence += 2) {
             replaceSegments(1, sequence);

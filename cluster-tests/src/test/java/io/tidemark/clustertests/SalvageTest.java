@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -120,6 +121,10 @@ class SalvageTest {
                             WriteRequest.ofUpserts(List.of(new Document("deletedInLoss", "stale").withVersion(6L)))))
                     .hasMessageContaining("accepts no writes");
         }
+        Matcher advice = Pattern.compile("POST \\{\"source\": \"salvaged\", \"if_unchanged_after_ts\": (\\d+)}")
+                .matcher(output);
+        assertThat(advice.find()).as(output).isTrue();
+        assertThat(output).contains("'salvaged': every write through commit_ts " + advice.group(1));
         var _ = client.replaceCollection("rows", "salvaged");
 
         assertThat(runCommand("recover", "--object-store=" + staleCopy, "--replace", "--salvage")

@@ -158,8 +158,7 @@ final class CollectionRecovery implements Closeable {
                 throw new UnrecoverableCollectionException("the lost rows file of segment " + segment.getName()
                         + " may have had versions, without which an older write would apply. Salvage it with --collection "
                         + name
-                        + " --as NEW, send the reported writes to NEW, and then POST {\"source\": \"NEW\"} to /v1/collections/"
-                        + name + "/replace");
+                        + " --as NEW, which prints the further steps");
             }
         }
     }
@@ -232,7 +231,20 @@ final class CollectionRecovery implements Closeable {
                 formatTs(point.getCompleteThroughTs()),
                 point.isSnapshot() ? "and none after it" : "and parts of those through " + point.getLostAfterTs(),
                 lines.isEmpty() ? "" : "; EXCEPT:"));
+        if (options.salvages
+                && hasOmissions()
+                && !options.getTargetName(collection).equals(collection.getName())) {
+            lines.add(describeSwitch());
+        }
         return lines;
+    }
+
+    /** The collection accepts writes again if its objects return, and a switch without the condition would discard those. */
+    private String describeSwitch() {
+        String name = options.getTargetName(collection);
+        String guard = unflushedChanges == null ? "" : ", \"if_unchanged_after_ts\": " + point.getLostAfterTs();
+        return "  To switch, send the reported writes to '" + name + "', and then POST {\"source\": \"" + name + "\""
+                + guard + "} to /v1/collections/" + collection.getName() + "/replace";
     }
 
     private boolean replacesOwnSource() {

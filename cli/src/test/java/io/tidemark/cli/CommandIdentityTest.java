@@ -60,7 +60,7 @@ class CommandIdentityTest {
         if (body.contains("\"cursor\":\"next\"")) {
             return EXPIRY;
         }
-        if (body.contains("\"exists\":true")) {
+        if (body.contains("\"exists\":true") || body.contains("\"gte\":")) {
             return "{\"snapshot_ts\": 9, \"hits\": [{\"id\": \"other\", \"commit_ts\": 1, \"score\": 0}]}";
         }
         if (path.endsWith("/write") && body.contains("\"id\":\"a\"")) {

@@ -159,6 +159,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Independent history checks](history-check.md)
 - [A second reading of the changed tests of 0.7.0](second-reading-of-tests-in-0.7.0.md)
 - [Open leads of the testers](open-leads.md), and [the results of those in the log](log-leads.md)
+- [The read limit from the readers' load](load-signal.md)
+- [The recorded limits of security](security-limits.md)
 - [Contradictions between the documents of 0.6.0](document-contradictions.md)
 - [Fault runs of releases 0.1.0 to 0.4.0](fault-runs-before-0.5.0.md)
 - [Showing that the checks can fail](planted-bugs.md)
@@ -171,4 +173,4 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 [Unmerged changes](unmerged-changes.md) lists commits that are built but not applied.
 
-[Scenario runs of 0.6.0](scenario-runs-of-0.6.0.md) lists the runs of the failure scenarios.
+[Scenario runs of 0.6.0](scenario-runs-of-0.6.0.md) and [of 0.7.0](scenario-runs-of-0.7.0.md) list the runs of the failure scenarios.

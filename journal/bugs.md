@@ -31,7 +31,8 @@ and D numbers are disagreements between documents.
 | `n50_mixed_batch_waits_for_first_collection`: a mixed batch counts as its first collection's upload; also [`mixed_batch_uploads_refuse_scan`](bugs/mixed-batch-uploads-refuse-scan.md) | `BatchUploadTest` | [entry](bugs/batch-uploads-share-one-quota.md) |
 | K51: an import delays other searches | `SearchBesideImportTest` | [entry](bugs/k51-import-delays-searches.md) |
 | K50, the rest, or `n51_slow_download_refuses_large_response`: very large responses in a heap below 1 GiB | `MemoryBudgetTest` | [entry](bugs/k50-shared-response-memory.md) |
-| `low_capacity_lasts_until_expiry`, `slow_reads_shrink_limit` and `sudden_load_outruns_limit`; a fix was reverted | `CapacityMeasurementTest` | [entry](load-rule.md#a-capacity-that-must-be-confirmed) |
+| `stalled_tenants_refuse_other_collection` | `ReadQueueTest` | [entry](bugs/stalled-tenants-refuse-other-collection.md) |
+| `recover_refuses_collection_published_during_pause`, the rest: a backlog on a low disk | `CheckpointWriterTest` | [entry](bugs/recover-refuses-collection-published-during-pause.md) |
 | K39's scenario, R3, K40, K69: refusals and latency near capacity | `AvailabilityTest` | [entry](scenario-runs-of-0.5.0.md) |
 
 [N8, N13, N14 and N16](bugs/limits-of-clocks-and-copies.md) have no test. [N22 to N30](security-limits.md) are judged in one file.
@@ -265,6 +266,21 @@ Many of these are faults of the fixes above, and were never released.
 | [uptime_expires_young_cursors](bugs/uptime-expires-young-cursors.md) | `UptimeClockTest` |
 | [verify_new_keeps_damaged_backup](bugs/verify-new-keeps-damaged-backup.md) | `BackupCopierTest` |
 | [wait_healthy_skips_drained_log_node](bugs/wait-healthy-skips-drained-log-node.md) | `ClusterHealthTest` |
+| [client_batch_lock](bugs/client-batch-lock.md) | `RequestBatcherTest` |
+| [full_location_trusts_known_corrupt_copy](bugs/full-location-trusts-known-corrupt-copy.md) | `BackupCopierTest` |
+| [idle_connection_inherits_pause](bugs/idle-connection-inherits-pause.md) | `PipelinedChangeTest` |
+| [losses_list_repairable_collections](bugs/losses-list-repairable-collections.md) | `StoreFaultSimulationTest` |
+| [new_node_fences_other_member](bugs/new-node-fences-other-member.md) | `SupersededRunTest` |
+| [partial_repair_excludes_backed_up_load](bugs/partial-repair-excludes-backed-up-load.md) | `StoreFaultSimulationTest` |
+| [paused_vector_lane_refuses_keyword](bugs/paused-vector-lane-refuses-keyword.md) | `StalledVectorLaneTest` |
+| [refusals_below_capacity](bugs/refusals-below-capacity.md) | `CapacityMeasurementTest`, `TwoBrokerTest`, `ReadQueueTest`, `ReaderFaultTest`, `ReaderLoadTest` |
+| [restore_needs_two_markers](bugs/restore-needs-two-markers.md) | `StoreOwnershipTest` |
+| [resumed_process_fences_successor](bugs/resumed-process-fences-successor.md) | `SupersededRunTest` |
+| [salvage_advice_discards_acknowledged_writes](bugs/salvage-advice-discards-acknowledged-writes.md) | `SalvageTest`, `PublicationsTest` |
+| [salvage_races_partial_repair](bugs/salvage-races-partial-repair.md) | `RecoverySourceTest` |
+| [second_lost_load_blocks_repair](bugs/second-lost-load-blocks-repair.md) | `StoreFaultSimulationTest`, `LostSegmentTest` |
+| [unreachable_duplicate_stops_member](bugs/unreachable-duplicate-stops-member.md) | `SupersededRunTest` |
+| [verify_new_deletes_last_intact_backup](bugs/verify-new-deletes-last-intact-backup.md) | `BackupCopierTest` |
 | [Console V1](bugs/console-v1-data-outlives-key.md) | `keys.test.js` |
 | [Console V2](bugs/console-v2-unchecked-field-returns.md) | `console.test.js` |
 | [Console V3](bugs/console-v3-values-differ.md) | `console.test.js` |

@@ -333,7 +333,8 @@ final class Coordinator {
             String name = createSegmentName(partition);
             Task task =
                     addTask(new Task(Task.Kind.REPAIR, name, createEdit(partition, List.of()), List.of(), () -> {}));
-            runEditingTask(task, () -> repairer.repairSegment(name, segment));
+            boolean hasFailedBefore = repairSchedules.get(partition).hasFailedAttempt(segment);
+            runEditingTask(task, () -> repairer.repairSegment(name, segment, hasFailedBefore));
         }
     }
 
@@ -557,6 +558,8 @@ final class Coordinator {
                 suspendedPartitions.set(task.getPartition());
                 resumeNanos = System.nanoTime() + suspension.toNanos();
             }
+        } else if (task.getKind() == Task.Kind.REPAIR) {
+            repairSchedules.get(task.getPartition()).recordFailure();
         }
         if (failure instanceof IOException) {
             LOG.warn(

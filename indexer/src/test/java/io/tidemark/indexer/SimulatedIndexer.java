@@ -18,6 +18,7 @@ import io.tidemark.indexer.gc.GarbageCollector;
 import io.tidemark.indexer.gc.StoreInventory;
 import io.tidemark.indexer.merge.SegmentPublisher;
 import io.tidemark.indexer.repair.PartitionRepairer;
+import io.tidemark.indexer.repair.RepairSchedule;
 import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.indexer.store.SegmentCache;
 import io.tidemark.integrity.VerifiedStore;
@@ -43,6 +44,7 @@ final class SimulatedIndexer implements AutoCloseable {
     private final StoreInventory inventory;
     private final SegmentPublisher publisher;
     private final PartitionRepairer repairer;
+    private final RepairSchedule repairSchedule;
     private final long attemptId;
     private long segmentCount;
 
@@ -56,6 +58,7 @@ final class SimulatedIndexer implements AutoCloseable {
         publisher = new SegmentPublisher(cache, controller, store, collector::discardObjects);
         repairer = new PartitionRepairer(
                 controller, log, store, publisher, config.settings().backupLocation(), MAX_PART_BYTES);
+        repairSchedule = new RepairSchedule(config.settings(), controller);
         attemptId = controller
                 .submitCommand(Command.newBuilder()
                         .setBeginAttempt(BeginAttempt.getDefaultInstance())
@@ -102,9 +105,16 @@ final class SimulatedIndexer implements AutoCloseable {
     }
 
     ManifestEdit repairSegment(DamagedSegment segment) throws IOException {
-        return createEdit(segment.partition())
-                .mergeFrom(repairer.repairSegment(createName(segment.partition()), segment))
-                .build();
+        repairSchedule.recordAttempt(segment, 0);
+        try {
+            return createEdit(segment.partition())
+                    .mergeFrom(repairer.repairSegment(
+                            createName(segment.partition()), segment, repairSchedule.hasFailedAttempt(segment)))
+                    .build();
+        } catch (IOException e) {
+            repairSchedule.recordFailure();
+            throw e;
+        }
     }
 
     void takeInventory() throws IOException {

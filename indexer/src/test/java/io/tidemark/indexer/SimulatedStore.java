@@ -33,6 +33,8 @@ final class SimulatedStore implements ObjectStore {
     /** False for the behavior of S3. */
     boolean hasDeletionFences = true;
 
+    boolean isUploadFailing;
+
     private int rollbackCount;
 
     /** Has every segment file that was ever uploaded. Only assertions read it. */
@@ -65,6 +67,9 @@ final class SimulatedStore implements ObjectStore {
     public void putObjects(Map<String, Path> sourceByKey) throws IOException {
         for (Map.Entry<String, Path> source : new TreeMap<>(sourceByKey).entrySet()) {
             beginRequest();
+            if (isUploadFailing) {
+                throw new IOException("The store accepts no upload");
+            }
             byte[] content = Files.readAllBytes(source.getValue());
             objects.put(source.getKey(), content);
             if (ObjectKeys.parseAttemptId(source.getKey()).isPresent()

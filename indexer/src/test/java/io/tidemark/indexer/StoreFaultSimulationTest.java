@@ -1,6 +1,7 @@
 package io.tidemark.indexer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
@@ -393,6 +394,69 @@ class StoreFaultSimulationTest {
         assertThat(listDamagedCollections(DamagedSegment::isLost)).containsExactly(loaded);
     }
 
+    /** Readers load a partition without a damaged segment only once that is lost. */
+    @Test
+    void aPartialRepairThatFailsRepeatedlyReportsTheLossAndIsRetried() throws IOException {
+        startCluster(2);
+        Collection loaded = loadCollection();
+        writeAndFlushEachCollection();
+        mergeAllSegments(0);
+        removeSegments(List.of(controller.getManifest(0).getSegments(0)));
+        indexer.scrubStore();
+        store.isUploadFailing = true;
+
+        for (int failureCount = 1; failureCount <= 3; failureCount++) {
+            assertThatThrownBy(() -> indexer.repairSegment(Iterables.getOnlyElement(listDamagedSegments())))
+                    .hasStackTraceContaining("The store accepts no upload");
+            assertThat(Iterables.getOnlyElement(listDamagedSegments()).isLost())
+                    .as("whether the segment is lost after %s failures", failureCount)
+                    .isEqualTo(failureCount > 1);
+        }
+        store.isUploadFailing = false;
+        repairAllDamage();
+
+        assertThat(listDamagedCollections()).containsExactly(loaded);
+    }
+
+    @Test
+    void aPartialRepairKeepsALoadWithAnIntactHistorySegment() throws IOException {
+        checkPartialRepairKeepsNewerLoad(false);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "lost_history_excludes_intact_collection", message = "the excluded collections")
+    void aPartialRepairKeepsALoadThatHasLostOnlyAHistorySegment() throws IOException {
+        checkPartialRepairKeepsNewerLoad(true);
+    }
+
+    private void checkPartialRepairKeepsNewerLoad(boolean losesHistory) throws IOException {
+        startCluster(2);
+        Collection olderLoad = loadCollection();
+        writeAndFlushEachCollection();
+        mergeAllSegments(0);
+        List<SegmentInfo> olderSegments = controller.getManifest(0).getSegmentsList();
+        Collection newerLoad = loadCollection();
+        for (int index = 0; index < 30; index++) {
+            writeRecord(newerLoad);
+        }
+        commitEdit(indexer.flushPartition(0));
+        List<SegmentInfo> ordinary =
+                MergePolicy.listOrdinarySegments(controller.getManifest(0).getSegmentsList());
+        commitEdit(indexer.mergeSegments(0, new MergePolicy.Merge(ordinary.subList(1, ordinary.size()), false), 1));
+        SegmentInfo history = Iterables.find(
+                controller.getManifest(0).getSegmentsList(),
+                segment -> segment.getExpiresTs() != 0 && !olderSegments.contains(segment));
+        assertThat(SegmentCollections.containsId(history, newerLoad.getId())).isTrue();
+
+        removeSegments(losesHistory ? List.of(ordinary.getFirst(), history) : List.of(ordinary.getFirst()));
+        repairAllDamage();
+
+        assertThat(controller.getManifest(0).hasPartialRepair()).isTrue();
+        assertThat(controller.getManifest(0).getPartialRepair().getExcludedCollectionIdsList())
+                .as("the excluded collections")
+                .containsExactly(olderLoad.getId());
+    }
+
     private void writeAndFlushEachCollection() throws IOException {
         for (int round = 0; round < 4; round++) {
             controller.listCollections("").forEach(this::writeRecord);
@@ -401,12 +465,16 @@ class StoreFaultSimulationTest {
     }
 
     private void loseSegmentAndRepair(SegmentInfo segment) throws IOException {
+        removeSegments(List.of(segment));
+        repairAllDamage();
+    }
+
+    private void removeSegments(List<SegmentInfo> segments) throws IOException {
         // The inputs of earlier merges would be a source.
         store.objects.keySet().retainAll(listCurrentKeys());
-        store.objects.keySet().removeAll(ObjectKeys.listKeys(List.of(segment)));
+        store.objects.keySet().removeAll(ObjectKeys.listKeys(segments));
         lastFaultTs = log.getLatestTs();
         restartIndexer(true);
-        repairAllDamage();
     }
 
     private Collection mergeLoadAfterBackup(long seed) throws IOException {

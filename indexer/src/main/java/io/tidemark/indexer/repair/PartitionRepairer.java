@@ -30,8 +30,13 @@ public record PartitionRepairer(
         long maxPartBytes) {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionRepairer.class);
 
-    /** Returns the edit that replaces the segment, or an empty edit if it is valid again or has no source. */
-    public ManifestEdit repairSegment(String outputName, DamagedSegment target) throws IOException {
+    /**
+     * Returns the edit that replaces the segment, or an empty edit if it is valid again or has no source.
+     *
+     * @param hasFailedBefore whether an earlier attempt for the same damage has failed
+     */
+    public ManifestEdit repairSegment(String outputName, DamagedSegment target, boolean hasFailedBefore)
+            throws IOException {
         // The report may be wrong or incomplete, and an operator may have restored the objects.
         store.checkObjects(target.listObjects(), _ -> {});
         try (BackupSource backup = new BackupSource(backupLocation);
@@ -48,15 +53,27 @@ public record PartitionRepairer(
                     return ManifestEdit.getDefaultInstance();
                 }
                 // Operators replace the collections of a lost segment, so this precedes the report.
-                replacement = repair.buildPartialRepair();
+                try {
+                    replacement = repair.buildPartialRepair();
+                } catch (IOException | RuntimeException e) {
+                    // The failure may persist, and until the report, no reader that lacks the segment loads the
+                    // partition.
+                    if (hasFailedBefore && !target.isLost()) {
+                        LOG.error(
+                                "The partial repair of segment {} failed: {}. Its collections count as lost until a retry"
+                                        + " succeeds. Remove the cause before you replace any of them",
+                                target.info().getName(),
+                                e.toString());
+                        reportLostUnlessPending(target);
+                    }
+                    throw e;
+                }
             }
             if (replacement != null) {
                 return createEdit(target, replacement);
             }
         }
-        if (!target.isLost() && !isSourcePending(target)) {
-            reportLost(target);
-        }
+        reportLostUnlessPending(target);
         return ManifestEdit.getDefaultInstance();
     }
 
@@ -96,7 +113,10 @@ public record PartitionRepairer(
                         .contains(target.info().getName());
     }
 
-    private void reportLost(DamagedSegment target) throws IOException {
+    private void reportLostUnlessPending(DamagedSegment target) throws IOException {
+        if (target.isLost() || isSourcePending(target)) {
+            return;
+        }
         LOG.error(
                 "Segment {} of partition {} is lost: no running node has a copy, and the log continues no complete"
                         + " checkpoint. Restore its objects, set backup_location, or run 'tidemark recover'",

@@ -11,9 +11,11 @@ import io.tidemark.node.Settings;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** When each damaged segment of one partition gets its next repair attempt. Confined to the coordinator thread. */
 public final class RepairSchedule {
@@ -24,6 +26,9 @@ public final class RepairSchedule {
     private final ClusterView view;
     /** A changed condition is a new key, so it does not wait for the retry of its predecessor. */
     private final Map<RepairCondition, Long> dueNanosByCondition = new HashMap<>();
+
+    private final Set<SegmentDamage> failedDamage = new HashSet<>();
+    private SegmentDamage lastAttemptedDamage = SegmentDamage.getDefaultInstance();
 
     private record RepairCondition(
             SegmentDamage damage, boolean hasOnlyDroppedCollections, long droppedCollectionCount) {}
@@ -38,6 +43,7 @@ public final class RepairSchedule {
         dueNanosByCondition
                 .keySet()
                 .removeIf(condition -> !manifest.getDamageList().contains(condition.damage()));
+        failedDamage.retainAll(manifest.getDamageList());
         List<DamagedSegment> segments = DamagedSegment.listSegments(manifest);
         return segments.stream()
                 .filter(segment -> getWaitNanos(segment, nowNanos) <= 0)
@@ -54,6 +60,16 @@ public final class RepairSchedule {
                 segment.isLost() ? settings.scrubInterval() : CACHE_REPAIR_DELAY,
                 Duration.ofSeconds(sizeMib / settings.scrubMibPerSecond()));
         dueNanosByCondition.put(getCondition(segment), nowNanos + delay.toNanos());
+        lastAttemptedDamage = segment.damage();
+    }
+
+    /** Records that the last attempt has failed. A partition has one attempt at a time. */
+    public void recordFailure() {
+        failedDamage.add(lastAttemptedDamage);
+    }
+
+    public boolean hasFailedAttempt(DamagedSegment segment) {
+        return failedDamage.contains(segment.damage());
     }
 
     private RepairCondition getCondition(DamagedSegment segment) {

@@ -14,5 +14,9 @@ all 32 cores together waited for the host. **No goodput was searched:** each is 
 | `pinned-cursors` | `2105ae80` | 5,900 | 5 | Passed: query p99 135 ms, write p99 120 ms. No refusal, and none of 30,601 cursors failed or shifted. 647 writes got no response when a broker was killed. |
 | `pinned-cursors` | `2105ae80` | 5,900 | 2 | Passed: 105 and 118 ms; no refusal, 494 writes without a response |
 | `slow-partition` | `2105ae80` | 3,500 | 11 | Passed: 49 to 66 ms by phase. All 5,762 refusals named the frozen partition. |
+| `surge` | `2105ae80` | 4,500 | 168 | Passed |
+| `reader-kill` | `2105ae80` | 4,900 | 207 | Passed: p99.9 95 ms |
+
+`node-faults` and `delta-backlog` were not run, for lack of machine time.
 
 Before these, the draft ran `overload` with 100,000 documents on 3 cores of a shared machine, to check the readers' reports. It failed the three latency gates and `refusal_code`.

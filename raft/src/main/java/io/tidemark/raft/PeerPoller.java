@@ -47,6 +47,8 @@ final class PeerPoller implements Runnable {
     private final Set<String> excludedAddresses;
     /** The last entries in the replies of the latest round. */
     private final Map<String, TermIndex> repliedEntriesByPeer = new HashMap<>();
+    /** The runs that have replied under the polled membership. */
+    private final Map<String, Long> repliedGenerationsByPeer = new HashMap<>();
 
     /** @param excludedAddresses the thread-safe set of the addresses that the operator has declared gone */
     PeerPoller(
@@ -153,6 +155,7 @@ final class PeerPoller implements Runnable {
      */
     private boolean collectStatuses(GroupMembership polled) throws InterruptedException {
         guard.expectMembers(listPeers(polled, Memberships.CURRENT));
+        repliedGenerationsByPeer.clear();
         Set<String> lostPeers = Set.copyOf(listPeers(polled, Set.of(GroupMember.State.LOST)));
         Stopwatch sinceWarning = Stopwatch.createStarted();
         while (true) {
@@ -237,6 +240,8 @@ final class PeerPoller implements Runnable {
         } catch (IOException failure) {
             return "replies to the latest process (" + failure.getMessage() + ")";
         }
+        repliedGenerationsByPeer.put(address, status.getGenerations().getSenderGeneration());
+        guard.expectMembersAgain(takeRestartedPeers());
         // No leader calls a lost member, so none would ever reach the term of an election that it began in vain.
         boolean isLost = !listPeers(polled, Memberships.ELECTABLE).contains(address);
         guard.recordStatus(
@@ -249,6 +254,16 @@ final class PeerPoller implements Runnable {
         repliedEntriesByPeer.put(address, RecoveryGuard.getLastEntry(status));
         excludedAddresses.remove(address);
         return null;
+    }
+
+    /** A restarted peer has forgotten this run's generation, so its status no longer bounds an earlier process of this member. */
+    private List<String> takeRestartedPeers() {
+        List<String> restartedPeers = repliedGenerationsByPeer.entrySet().stream()
+                .filter(reply -> run.getLatestGeneration(reply.getKey()) > reply.getValue())
+                .map(Map.Entry::getKey)
+                .toList();
+        restartedPeers.forEach(repliedGenerationsByPeer::remove);
+        return restartedPeers;
     }
 
     private List<String> listPeers(GroupMembership polled, Set<GroupMember.State> states) {

@@ -37,6 +37,13 @@ final class RecoveryGuard {
         pendingMembers.addAll(otherMembers);
     }
 
+    /** Discards no bound, and does nothing once the guard is open. */
+    synchronized void expectMembersAgain(Collection<String> members) {
+        if (!isOpen()) {
+            pendingMembers.addAll(members);
+        }
+    }
+
     synchronized Set<String> listPendingMembers() {
         return Set.copyOf(pendingMembers);
     }

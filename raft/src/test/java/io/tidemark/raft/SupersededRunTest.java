@@ -148,6 +148,33 @@ class SupersededRunTest {
         assertThat(group.getRatisMember(follower)).as("the follower's run").isSameAs(member);
     }
 
+    /** A peer forgets the generations when it restarts, and may then accept an earlier process of the waiting member again. */
+    @Test
+    void waitingRunAsksAPeerAgainThatHasRestarted() throws IOException {
+        String restarted = group.addresses.get(1);
+        String last = group.addresses.get(2);
+        group.stopNode(2);
+        group.stopNode(0);
+        group.startNode(0);
+        RecoveryGuard guard = group.getRatisMember(0).getGuard();
+        AWAIT.alias("the reply of node 1")
+                .until(() -> guard.listPendingMembers().equals(Set.of(last)));
+        group.stopNode(1);
+        group.startNode(1);
+        RecoveryGuard restartedGuard = group.getRatisMember(1).getGuard();
+        AWAIT.alias("the reply to node 1")
+                .until(() -> restartedGuard.listPendingMembers().equals(Set.of(last)));
+        group.stopNode(1);
+
+        group.startNode(2);
+
+        AWAIT.alias("the reply of node 2")
+                .until(() -> !guard.listPendingMembers().contains(last));
+        assertThat(guard.listPendingMembers()).containsExactly(restarted);
+        group.startNode(1);
+        group.checkReplication(values);
+    }
+
     private boolean isStoredBySecondProcess(String value) throws IOException {
         List<String> storedValues = new ArrayList<>();
         for (StoredSegment segment : StoredRaftLog.listSegments(root.resolve("second-machine/raft/test"))) {

@@ -26,7 +26,7 @@ class CollectionReplacementTest extends BrokerFixture {
 
     @Test
     void refusesSnapshotsCursorsAndFeedPositionsBelowThePublication() {
-        String cursor = sendSearch(Map.of("limit", 1))
+        String cursor = sendSearch(Map.of("limit", 1, "min_ts", oldTs))
                 .requireSuccess()
                 .get("next_cursor")
                 .asString();

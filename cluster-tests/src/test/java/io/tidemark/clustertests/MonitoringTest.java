@@ -3,6 +3,7 @@ package io.tidemark.clustertests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Sets;
 import io.tidemark.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -45,7 +46,8 @@ class MonitoringTest {
 
     @Test
     void theDashboardAndTheAlertsUseOnlyExportedMetrics() throws IOException {
-        Set<String> exportedNames = findNames(SAMPLE_NAME, metrics);
+        // UsageTest checks that metric, which only the monitor port has.
+        Set<String> exportedNames = Sets.union(findNames(SAMPLE_NAME, metrics), Set.of("tidemark_node_ready"));
         for (String file : List.of("grafana/dashboard.json", "prometheus/alerts.yml")) {
             assertThat(findNames(METRIC_NAME, Files.readString(Path.of("../deploy", file))))
                     .as(file)

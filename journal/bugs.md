@@ -21,6 +21,7 @@ and D numbers are disagreements between documents.
 | K35, and the rest of `n27_lost_segment_stops_erasure`: a lost segment delays erasure | `DamageRecordsTest` | [entry](bugs/k35-lost-segment-delays-erasure.md) |
 | N28, the rest: a reindex delays every erasure; also the rest of [`pin_during_reindex_keeps_earlier_delete`](bugs/pin-during-reindex-keeps-earlier-delete.md) | `ErasuresTest` | [entry](bugs/n28-reindex-restarts-erasure-delay.md) |
 | A void batch enters the log during a purge, the rest | `ShardMemberTest` | [entry](bugs/late-void-batch-enters-log-after-purge.md) |
+| `lost_history_excludes_intact_collection` | `StoreFaultSimulationTest` | [entry](bugs/lost-history-excludes-intact-collection.md) |
 | K23, the rest: an earlier release's segment that is lost before its rewrite; no fix is possible | `LostSegmentTest` | [entry](bugs/lost-segment-refuses-later-collections.md) |
 | K36, the rest: earlier releases' uploads on a server that does not list them; no fix is possible | `S3FaultTest` | [entry](bugs/k36-garbage-collection-misses-objects.md) |
 | K42, the rest, or `n36_paused_shard_stalls_other_collections`: readers wait for a paused shard | `SlowLinkTest` | [entry](bugs/n36-paused-shard-stalls-other-collections.md) |
@@ -281,6 +282,8 @@ Many of these are faults of the fixes above, and were never released.
 | [second_lost_load_blocks_repair](bugs/second-lost-load-blocks-repair.md) | `StoreFaultSimulationTest`, `LostSegmentTest` |
 | [unreachable_duplicate_stops_member](bugs/unreachable-duplicate-stops-member.md) | `SupersededRunTest` |
 | [verify_new_deletes_last_intact_backup](bugs/verify-new-deletes-last-intact-backup.md) | `BackupCopierTest` |
+| [failing_partial_repair_blocks_partition](bugs/failing-partial-repair-blocks-partition.md) | `StoreFaultSimulationTest` |
+| [restarted_peer_forgets_waiting_process](bugs/restarted-peer-forgets-waiting-process.md) | `SupersededRunTest` |
 | [Console V1](bugs/console-v1-data-outlives-key.md) | `keys.test.js` |
 | [Console V2](bugs/console-v2-unchecked-field-returns.md) | `console.test.js` |
 | [Console V3](bugs/console-v3-values-differ.md) | `console.test.js` |

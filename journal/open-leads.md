@@ -5,8 +5,8 @@ unless marked "seen". [bugs.md](bugs.md) links the leads that have a result.
 
 ## Log, Raft and timestamps
 
-- `LoadFence` publishes `loaded_ts - 1`. If a load attaches in a cut that skips and has no range, a snapshot could be a skipped timestamp.
-- Seen: the successor of a hung log node rejoined only after 20 s, when its peers' keepalives had failed.
+- Generations are in memory. If both peers restart and each reaches another of two processes, both processes act until the peers' next exchange.
+- Seen: the successor of a hung log node rejoined only after 20 s, when its peers' keepalives had failed, and that of a machine without power after 10.7 s. So did 0.6.0.
 - A member that is opened again for a higher generation forgets `acceptLoss` and its departed members, so it waits or refuses.
 - Seen: a member whose wall clock went back warns of a second process.
 - A command's deadline is 5 s above the latest cut, so none commits while a cut takes over 2.5 s.
@@ -14,7 +14,7 @@ unless marked "seen". [bugs.md](bugs.md) links the leads that have a result.
 - `SnapshotInstaller` waits for the reload without a timeout.
 - Seen: one history had six reports of early expiry just below a reindex's publication. The checker probably missed that publication while writes were stopped.
 - Only read by a tester: `RecipientCheck`, the nodes' readiness, the refusal of batches past their deadline, and clients that lower their timestamp.
-- Not tried: five controllers, sole members with generations, and machines that are reverted with their memory.
+- Not tried: two processes on log-only nodes or under split DNS, five controllers, sole members with generations, and machines that are reverted with their memory.
 
 ## Readers and brokers
 
@@ -30,6 +30,7 @@ unless marked "seen". [bugs.md](bugs.md) links the leads that have a result.
 ## Reindex, repair, backup and erasure
 
 - A lost history segment with a load gets no partial repair, so the other collections' pinned snapshots stay refused.
+- A reader that lacks a segment serves nothing of its partition during a long partial repair, or while a complete repair keeps failing.
 - A repair that commits after a salvage has read its partition is not noticed.
 - Seen: with one partition and an unflushed patch of a lost collection, `backup` saves nothing, and advises to check the indexers.
 - Seen: `drain --wait` of a reader times out with misleading advice while a segment is lost. Segments piled up unmerged during repeated repairs.

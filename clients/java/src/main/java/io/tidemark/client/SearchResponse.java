@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
  * One page of hits at one snapshot. {@code matchCount}, {@code facets} and {@code explain} are null unless requested.
@@ -92,8 +93,15 @@ public record SearchResponse(
         this(snapshotTs, manifestVersion, nextCursor, hits, windowExhausted, null, null, null, List.of());
     }
 
-    /** The number of matches that have {@code value}: a String, a Long, a Double or a Boolean. */
-    public record FacetCount(Object value, long count) {
+    /**
+     * The number of matches that have {@code value}: a String, a Long, a Double or a Boolean, or a BigDecimal for an
+     * interval's bound that is no float64.
+     */
+    public record FacetCount(
+            @JsonDeserialize(using = FacetValueDeserializer.class)
+            Object value,
+
+            long count) {
         public FacetCount {
             value = Attributes.normalizeValue(value);
         }

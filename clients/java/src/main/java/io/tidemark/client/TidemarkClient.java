@@ -230,7 +230,8 @@ public final class TidemarkClient implements AutoCloseable {
             for (int index = 0; index < counts.size(); index++) {
                 JsonNode rounded = counts.get(index).path("value");
                 JsonNode exact = exactFacets.get(field).get(index).path("value");
-                if (rounded.isDouble() && rounded.decimalValue().compareTo(exact.decimalValue()) != 0) {
+                if (rounded.isDouble()
+                        && !FacetValueDeserializer.isExact(rounded.doubleValue(), exact.decimalValue())) {
                     ((ObjectNode) counts.get(index)).set("value", exact);
                 }
             }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -20,6 +21,7 @@ import org.apache.commons.csv.CSVRecord;
 final class CsvHeader {
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
     private static final int MAX_LINE_NUMBER = 50;
+    private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"");
     private static final String BYTE_ORDER_MARK = "\uFEFF";
     /** After a byte order mark, the parser takes a cell's quotes for text. */
     private static final CharMatcher NAME_PADDING =
@@ -108,7 +110,8 @@ final class CsvHeader {
     }
 
     private boolean hasSpaceAfterDelimiter(String line) {
-        return line.startsWith(" ", line.indexOf(format.getDelimiterString()) + 1);
+        String unquoted = QUOTED_TEXT.matcher(line).replaceAll("_");
+        return unquoted.startsWith(" ", unquoted.indexOf(format.getDelimiterString()) + 1);
     }
 
     /** Returns no cells unless {@code text} is exactly one record. */

@@ -482,6 +482,8 @@ class InputFormatsTest {
                 "1,refund\nid,text\nt-2,leak\n",
                 "apple,\"red, or green\"\nid,text\npear,green\n",
                 "1, refund\nid, text\n",
+                "\"Smith, Kim\",refund\nid,text\n",
+                "\"red; or green\";apple\ntext;id\n",
                 "1\t\tapp\nid\ttext\tteam\n"
             })
     void refusesARowAboveTheHeader(String content) {

@@ -95,9 +95,9 @@ public final class FileInput implements LoadInput {
                         .orElse(settings));
         OperationSink firstRowSink = new OperationSink() {
             @Override
-            public void requireSettings(CollectionSettings exported) {
+            public void requireSettings(String fileName, CollectionSettings exported) {
                 isExport.set(true);
-                binder.requireSettings(exported);
+                binder.requireSettings(fileName, exported);
             }
 
             @Override
@@ -174,8 +174,8 @@ public final class FileInput implements LoadInput {
         }
 
         @Override
-        public void requireSettings(CollectionSettings exported) {
-            binder.requireSettings(exported);
+        public void requireSettings(String fileName, CollectionSettings exported) {
+            binder.requireSettings(fileName, exported);
         }
 
         @Override

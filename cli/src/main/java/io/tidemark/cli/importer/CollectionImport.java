@@ -56,8 +56,8 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
     }
 
     @Override
-    public void requireSettings(CollectionSettings exported) {
-        binder.requireSettings(exported);
+    public void requireSettings(String fileName, CollectionSettings exported) {
+        binder.requireSettings(fileName, exported);
     }
 
     @Override

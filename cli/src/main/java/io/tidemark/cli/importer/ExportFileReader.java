@@ -29,7 +29,7 @@ final class ExportFileReader {
                 throw new ImportException(
                         fileName + ":1", "this version reads only export format " + ExportLine.FORMAT_VERSION);
             }
-            sink.requireSettings(header.settings());
+            sink.requireSettings(fileName, header.settings());
             long operationCount = 0;
             while (lines.hasNextValue()) {
                 lineNumber = lines.parser().currentTokenLocation().getLineNr();

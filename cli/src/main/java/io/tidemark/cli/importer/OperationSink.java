@@ -7,5 +7,5 @@ public interface OperationSink {
     void addOperation(Operation operation);
 
     /** Receives the settings of an export file, before its operations. */
-    default void requireSettings(CollectionSettings settings) {}
+    default void requireSettings(String fileName, CollectionSettings settings) {}
 }

@@ -4,6 +4,7 @@ import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.DenseVector;
 import io.tidemark.client.Json;
 import io.tidemark.client.VersionUnit;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -20,8 +21,7 @@ public final class SettingsBinder {
     private final UnaryOperator<CollectionSettings> opener;
     private @Nullable CollectionSettings settings;
 
-    /** That of the latest export file, or null if there was none. */
-    private @Nullable VersionUnit exportedUnit;
+    private final Map<String, VersionUnit> unitsByExportFile = new HashMap<>();
 
     /** @param opener receives the settings for a new collection, once, and returns the actual ones */
     public SettingsBinder(
@@ -34,7 +34,7 @@ public final class SettingsBinder {
     }
 
     /** An existing collection may have another partition count and analyzer revision, and other weights of its text fields. */
-    public void requireSettings(CollectionSettings exported) {
+    public void requireSettings(String fileName, CollectionSettings exported) {
         CollectionSettings named = options.settings();
         CollectionSettings required = new CollectionSettings(
                 named.partitions(),
@@ -53,7 +53,7 @@ public final class SettingsBinder {
             throw new ImportException(
                     options.collection(), "the collection has vector_dimensions, but the exported one had none");
         }
-        exportedUnit = Objects.requireNonNullElse(exported.versionUnit(), VersionUnit.MILLISECONDS);
+        unitsByExportFile.put(fileName, Objects.requireNonNullElse(exported.versionUnit(), VersionUnit.MILLISECONDS));
     }
 
     /** Returns {@code operation} with its version in the collection's unit. */
@@ -83,6 +83,7 @@ public final class SettingsBinder {
                                     : "has " + dimensionCount));
         }
         VersionUnit versionUnit = Objects.requireNonNull(opened.versionUnit());
+        VersionUnit exportedUnit = unitsByExportFile.get(operation.fileName());
         if (exportedUnit != null
                 && exportedUnit != versionUnit
                 && operation.document().version() != null) {

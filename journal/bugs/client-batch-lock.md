@@ -9,4 +9,6 @@ a broker had no read and the cluster's cores were idle.
 
 **Fix.** It keeps a running sum. The next run had a p99 of 44 ms. That run also had less steal and a slightly changed read limit, and the lock was not profiled, so the cause is not proven.
 
+**Cost.** None.
+
 **Test.** `benchmarks/failure overload`. No unit test shows the contention; `RequestBatcherTest` covers the batches.

@@ -6,4 +6,6 @@
 
 **Fix.** The choices wait in memory, and are stored and shown once the key has listed or read their collection. Forgetting or losing the key discards them.
 
+**Cost.** A reload before that listing forgets the choices.
+
 **Test.** "an unchecked field stays so if the listing fails during a change of the key", in `console/tests/keys.test.js`, failed without the fix.

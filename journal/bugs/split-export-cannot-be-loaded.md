@@ -9,4 +9,6 @@ and its versions became attributes.
 
 **Not done.** The parts still do not load as separate arguments. The check of the row count needs them as one stream, which would take one thread as the whole file does.
 
+**Cost.** The refusal of such rows, which used to load.
+
 **Test.** `InputFormatsTest.refusesToStoreTheVersionOfASplitExportAsAnAttribute` failed without the fix.

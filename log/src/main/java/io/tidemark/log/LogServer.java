@@ -64,7 +64,8 @@ public final class LogServer implements AutoCloseable {
         server.scheduleTask(server.maintainer, "compact", COMPACTION_INTERVAL_MS, server::compactLog);
         server.scheduleTask(server.maintainer, "erase", ERASURE_INTERVAL_MS, server::eraseRecords);
         controller.addReportContributor(report -> server.shards.forEach(
-                (id, shard) -> report.putErasedLogIndexes(id, shard.member().getErasedIndex())));
+                (id, shard) -> report.putErasedLogIndexes(id, shard.member().getErasedIndex())
+                        .putBatchFloorTimestamps(id, shard.member().getSequencedBatchFloorTs())));
         UnusedShardCleaner cleaner = new UnusedShardCleaner(server.address, raftHost, controller);
         server.scheduleTask(server.maintainer, "clean", COMPACTION_INTERVAL_MS, cleaner::cleanShard);
         controller.addReportContributor(cleaner::fillReport);

@@ -67,6 +67,7 @@ final class PendingBatch {
                                 records.stream().map(PendingRecord::record).toList())
                         .toBuilder()
                         .setTruncatedIndex(shard.getTruncatedIndex())
+                        .setBuiltTs(latestTs)
                         .build();
         this.records = records;
         this.createdNanos = createdNanos;

@@ -68,6 +68,8 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     // Confined to the caller of checkProgress.
     private long checkedAppliedIndex = -1;
     private long checkedSequencedIndex = -1;
+    // Confined to the caller of eraseRecords.
+    private CompletableFuture<?> floorProposal = CompletableFuture.completedFuture(null);
     // Null while Raft replays the log inside startMember.
     private volatile @Nullable RaftMember raftMember;
 
@@ -114,17 +116,12 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
         applyListener.run();
     }
 
-    /** Does not block. A batch that is already applied, being proposed or past its deadline adds no Raft entry. */
+    /** Does not block. A batch that is already applied, being proposed or late adds no Raft entry. */
     CompletableFuture<AppendReply> appendBatch(AppendRequest request) {
         BatchId id = request.hasBatch() ? request.getBatch().getId() : request.getProbe();
-        AppendReply known = state.findBatch(id);
-        boolean isLeader = isLeader();
-        if (!request.hasBatch()
-                || !isLeader
-                || known.getOutcome() == AppendReply.Outcome.APPLIED
-                || isPastDeadline(request.getBatch())) {
-            return CompletableFuture.completedFuture(
-                    known.toBuilder().setIsLeader(isLeader).build());
+        AppendReply known = answerProbe(id);
+        if (!request.hasBatch() || !known.getIsLeader() || known.getOutcome() == AppendReply.Outcome.APPLIED) {
+            return CompletableFuture.completedFuture(known);
         }
         // Checked before the proposal, because an entry that cannot be applied would stop every member.
         LogFormat.checkVersion(request.getBatch().getFormatVersion());
@@ -132,21 +129,58 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
         return proposal.whenComplete((_, _) -> proposals.remove(id, proposal));
     }
 
-    /** Such a batch is void in every later cut, and its text would enter the log files after a purge that has erased it. */
-    private boolean isPastDeadline(Batch batch) {
-        return batch.getCommitDeadlineTs()
-                <= controller.getView().getLatestCut().getTs();
+    private AppendReply answerProbe(BatchId id) {
+        return state.findBatch(id).toBuilder().setIsLeader(isLeader()).build();
     }
 
     private CompletableFuture<AppendReply> proposeBatch(Batch batch) {
         long windowMicros = batch.getCommitDeadlineTs()
                 - controller.getView().getLatestCut().getTs();
         return CompletableFuture.completedFuture(batch)
-                .thenComposeAsync(_ -> getRaftMember().proposeEntry(batch.toByteString()), proposer)
+                .thenComposeAsync(this::proposeUnlessLate, proposer)
+                .orTimeout(PendingBatch.computeCallTimeout(windowMicros).toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** Runs on {@link #proposer}, so that no batch that has passed this check is appended after {@link #proposeBatchFloor}. */
+    private CompletableFuture<AppendReply> proposeUnlessLate(Batch batch) {
+        // A leader has applied the floors of all earlier terms.
+        if (!isLeader() || isLate(batch)) {
+            return CompletableFuture.completedFuture(answerProbe(batch.getId()));
+        }
+        return getRaftMember()
+                .proposeEntry(batch.toByteString())
                 .thenApply(result -> LogFormat.parseAliased(AppendReply.parser(), result).toBuilder()
                         .setIsLeader(true)
-                        .build())
-                .orTimeout(PendingBatch.computeCallTimeout(windowMicros).toNanos(), TimeUnit.NANOSECONDS);
+                        .build());
+    }
+
+    /** The text of a batch past its deadline or below the floor would enter the log files after an erasure that covers it. */
+    private boolean isLate(Batch batch) {
+        return batch.getCommitDeadlineTs()
+                        <= controller.getView().getLatestCut().getTs()
+                || batch.getBuiltTs() < Math.max(getPlannedBatchFloorTs(), state.findBatchFloorTs(Long.MAX_VALUE));
+    }
+
+    private long getPlannedBatchFloorTs() {
+        return controller.getView().getErasurePlan().getBatchFloorTs();
+    }
+
+    /** Stores the planned floor in the log, for later leaders that receive no cuts. The next call repeats a failed proposal. */
+    private void proposeBatchFloor() {
+        long floorTs = getPlannedBatchFloorTs();
+        if (isLeader() && floorProposal.isDone() && state.findBatchFloorTs(Long.MAX_VALUE) < floorTs) {
+            Batch batch = Batch.newBuilder()
+                    .setFormatVersion(LogFormat.VERSION)
+                    .setBatchFloorTs(floorTs)
+                    .build();
+            floorProposal = CompletableFuture.completedFuture(batch.toByteString())
+                    .thenComposeAsync(getRaftMember()::proposeEntry, proposer);
+        }
+    }
+
+    /** Returns a timestamp such that every batch that was built before it, and is or will be in this log, has been sequenced. */
+    long getSequencedBatchFloorTs() {
+        return state.findBatchFloorTs(getSequencedIndex());
     }
 
     /** Returns a bounded page of the applied entries above {@code afterIndex}. May block on the disk. */
@@ -318,6 +352,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
 
     /** Removes the records that the erasure plan covers from the files, as far as they are truncated. Blocks. */
     void eraseRecords(LogShard shard) throws IOException {
+        proposeBatchFloor();
         long targetIndex = controller.getView().getErasurePlan().getLogIndexesOrDefault(shardId, -1);
         if (getErasedIndex() < targetIndex && targetIndex <= shard.getTruncatedIndex()) {
             compactLog(shard);

@@ -33,6 +33,7 @@ final class ShardState {
      *
      * @param recordCount zero if the entry was a duplicate or expired
      * @param maxDeadlineTs the highest commit deadline through this entry
+     * @param batchFloorTs the highest {@code batch_floor_ts} through this entry
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared; a list would box an id for each collection and entry.
     record EntrySummary(
@@ -45,6 +46,8 @@ final class ShardState {
             long batchNumber,
             long commitDeadlineTs,
             long maxDeadlineTs,
+            long builtTs,
+            long batchFloorTs,
             BitSet partitions,
             long[] collectionIds) {
         long getNextSequence() {
@@ -62,6 +65,8 @@ final class ShardState {
                     batchNumber,
                     commitDeadlineTs,
                     maxDeadlineTs,
+                    builtTs,
+                    batchFloorTs,
                     partitions,
                     collectionIds);
         }
@@ -104,6 +109,8 @@ final class ShardState {
                 batch.getId().getNumber(),
                 batch.getCommitDeadlineTs(),
                 maxDeadlineTs,
+                batch.getBuiltTs(),
+                Math.max(findBatchFloorTs(Long.MAX_VALUE), batch.getBatchFloorTs()),
                 isNew ? LogFormat.decodePartitions(batch.getPartitions()) : new BitSet(0),
                 isNew
                         ? batch.getCollectionIdsList().stream()
@@ -176,6 +183,14 @@ final class ShardState {
         return entries.isEmpty() ? base.index() : entries.getLast().index();
     }
 
+    /** Returns the highest {@code batch_floor_ts} of the applied entries through {@code index}, and of the compacted ones. */
+    synchronized long findBatchFloorTs(long index) {
+        int entryCount = countEntriesThrough(index);
+        return entryCount == 0
+                ? base.snapshot().getBatchFloorTs()
+                : entries.get(entryCount - 1).batchFloorTs();
+    }
+
     /** Returns up to {@code limit} entries above {@code afterIndex}, or null if some were compacted. */
     synchronized @Nullable List<EntrySummary> listEntries(long afterIndex, int limit) {
         if (afterIndex < base.index()) {
@@ -191,13 +206,17 @@ final class ShardState {
             return null;
         }
         BitSet partitions = new BitSet();
-        ShardReport.Builder report = ShardReport.newBuilder();
+        ShardReport.Builder report = ShardReport.newBuilder().setMinBuiltTs(Long.MAX_VALUE);
         int start = countEntriesThrough(sequencedIndex);
         List<EntrySummary> reported = entries.subList(start, Math.min(entries.size(), start + MAX_REPORT_ENTRY_COUNT));
         EntrySummary last = reported.getLast();
         for (EntrySummary entry : reported) {
             partitions.or(entry.partitions());
             report.addEntrySizes(entry.sizeBytes());
+            // The files also have the records of a duplicate or expired batch.
+            if (entry.sizeBytes() > 0) {
+                report.setMinBuiltTs(Math.min(report.getMinBuiltTs(), entry.builtTs()));
+            }
             for (long collectionId : entry.collectionIds()) {
                 report.putNextSequenceByCollection(collectionId, entry.getNextSequence());
             }
@@ -241,6 +260,7 @@ final class ShardState {
                         .setFormatVersion(LogFormat.VERSION)
                         .setNextSequence(last.getNextSequence())
                         .setMaxDeadlineTs(last.maxDeadlineTs())
+                        .setBatchFloorTs(last.batchFloorTs())
                         .addAllBatches(batches)
                         .build());
     }

@@ -52,6 +52,7 @@ public class FakeController implements ControllerClient, ClusterView {
     public volatile EpochHistory epochHistory = EpochHistory.getDefaultInstance();
     public volatile long gcHorizonTs;
     public volatile boolean isIndexingPaused;
+    public volatile ErasurePlan erasurePlan = ErasurePlan.getDefaultInstance();
     public volatile boolean isControllerMemoryLow;
     /** Runs inside requestFreshCut, to deliver a change that the view had not seen. */
     public volatile Runnable freshCutAction = () -> {};
@@ -375,7 +376,7 @@ public class FakeController implements ControllerClient, ClusterView {
 
     @Override
     public ErasurePlan getErasurePlan() {
-        return ErasurePlan.getDefaultInstance();
+        return erasurePlan;
     }
 
     @Override

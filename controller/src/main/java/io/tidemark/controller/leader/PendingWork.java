@@ -87,6 +87,7 @@ final class PendingWork {
         partitions.or(BitSet.valueOf(second.getPartitions().toByteArray()));
         return second.toBuilder()
                 .setAfterIndex(first.getAfterIndex())
+                .setMinBuiltTs(Math.min(first.getMinBuiltTs(), second.getMinBuiltTs()))
                 .putAllNextSequenceByCollection(first.getNextSequenceByCollectionMap())
                 .putAllNextSequenceByCollection(second.getNextSequenceByCollectionMap())
                 .setPartitions(ByteString.copyFrom(partitions.toByteArray()))

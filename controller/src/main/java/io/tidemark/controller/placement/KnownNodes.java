@@ -69,6 +69,10 @@ public final class KnownNodes {
                 liveReportsByKey.put(formatKey(report.getNode()), report);
             }
         }
+        // Such a drain states that one process is gone. It must not hide a later one at that name and address.
+        topology.getDrainingNodesList().stream()
+                .filter(liveReportsByKey::containsKey)
+                .forEach(entry::addUndrainedNodeKeys);
         Map<String, KnownNode> planned = new TreeMap<>();
         nodesByKey.forEach((key, node) -> {
             String name = node.getNode().getName();

@@ -14,6 +14,7 @@ import io.tidemark.controller.catalog.Manifests;
 import io.tidemark.controller.catalog.ObjectLedger;
 import io.tidemark.controller.placement.KnownNodes;
 import io.tidemark.controller.proto.Erasure;
+import io.tidemark.controller.proto.Placement;
 import io.tidemark.node.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Lists what an erasure waits for, from the committed state at {@code latestTs} and the heartbeats of {@code nodes}. */
@@ -35,6 +37,7 @@ public record ErasureBlockers(
         KnownNodes knownNodes,
         List<LogShard> shards,
         Topology topology,
+        Placement placement,
         List<ClusterStatus.Node> nodes,
         Settings settings,
         long latestTs) {
@@ -47,8 +50,7 @@ public record ErasureBlockers(
     /** Until a node has cleaned its cache, it can upload a replaced object from it, and be killed before it deletes that again. */
     private List<Blocker> listFinalScanBlockers(Erasure purge) {
         String role = Role.INDEXER.getWireName();
-        return streamLiveReports()
-                .filter(report -> report.getNode().getRolesList().contains(role))
+        return streamLiveIndexers()
                 .filter(report ->
                         purge.getFinalScanTs() == 0 || report.getCleanedTsOrDefault(role, 0) < purge.getFinalScanTs())
                 .map(report -> report.getNode().getName())
@@ -66,7 +68,7 @@ public record ErasureBlockers(
         addPins(erasure, blockers);
         if (blockers.isEmpty()) {
             streamLiveReports()
-                    .filter(report -> hasLogRecords(report, erasure))
+                    .filter(report -> hasLogRecords(report, erasure) || mayStoreLateBatch(report, erasure))
                     .forEach(report -> blockers.add(createNodeBlocker(report, "log files")));
             if (erasure.getCleanupTs() == 0) {
                 blockers.add(createSegmentsBlocker(erasure));
@@ -81,7 +83,30 @@ public record ErasureBlockers(
             addAbsentNodes(blockers);
         }
         addUnfinishedUploads(blockers);
+        if (blockers.isEmpty()) {
+            addMissingIndexers(erasure, blockers);
+        }
         return blockers;
+    }
+
+    /** Only a running indexer scans the store. It keeps the uploads of a stopped one until the placement has replaced that one. */
+    private void addMissingIndexers(Erasure erasure, List<Blocker> blockers) {
+        Set<String> liveNames =
+                streamLiveIndexers().map(report -> report.getNode().getName()).collect(Collectors.toSet());
+        if (liveNames.isEmpty()) {
+            blockers.add(
+                    createBlocker(Kind.OBJECT_STORE, "", "No indexer is running to scan the object store; start one"));
+        } else if (erasure.getIsPurge()) {
+            placement.getAssignmentsList().stream()
+                    .filter(assignment -> assignment.getRole().equals(Role.INDEXER.getWireName()))
+                    .map(assignment -> assignment.getNode().getName())
+                    .filter(name -> !liveNames.contains(name))
+                    .distinct()
+                    .forEach(name -> blockers.add(createBlocker(
+                            Kind.OBJECT_STORE,
+                            name,
+                            "No other indexer has taken over the partitions of the stopped indexer " + name)));
+        }
     }
 
     private void addRetention(Erasure erasure, String key, Duration duration, List<Blocker> blockers) {
@@ -113,12 +138,23 @@ public record ErasureBlockers(
     }
 
     private boolean hasLogRecords(NodeReport report, Erasure erasure) {
+        return streamHostedShards(report)
+                .anyMatch(shard -> report.getErasedLogIndexesOrDefault(shard.getId(), -1)
+                        < erasure.getLogIndexesOrDefault(shard.getId(), -1));
+    }
+
+    /** Until the floor is sequenced, a batch from before the purge can extend its {@code log_indexes}. */
+    private boolean mayStoreLateBatch(NodeReport report, Erasure erasure) {
+        return erasure.getIsPurge()
+                && streamHostedShards(report)
+                        .anyMatch(shard -> report.getBatchFloorTimestampsOrDefault(shard.getId(), 0) < erasure.getTs());
+    }
+
+    private Stream<LogShard> streamHostedShards(NodeReport report) {
         return shards.stream()
                 .filter(shard ->
                         shard.getMembersList().contains(report.getNode().getAddress())
-                                || report.containsErasedLogIndexes(shard.getId()))
-                .anyMatch(shard -> report.getErasedLogIndexesOrDefault(shard.getId(), -1)
-                        < erasure.getLogIndexesOrDefault(shard.getId(), -1));
+                                || report.containsErasedLogIndexes(shard.getId()));
     }
 
     private Blocker createSegmentsBlocker(Erasure erasure) {
@@ -214,6 +250,11 @@ public record ErasureBlockers(
 
     private Stream<NodeReport> streamLiveReports() {
         return nodes.stream().filter(ClusterStatus.Node::getIsAlive).map(ClusterStatus.Node::getReport);
+    }
+
+    private Stream<NodeReport> streamLiveIndexers() {
+        return streamLiveReports()
+                .filter(report -> report.getNode().getRolesList().contains(Role.INDEXER.getWireName()));
     }
 
     private static Blocker createAbsenceBlocker(String name, String removal) {

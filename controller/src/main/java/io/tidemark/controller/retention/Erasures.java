@@ -14,9 +14,12 @@ import io.tidemark.api.cluster.ErasurePlans;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.ShardRange;
+import io.tidemark.api.proto.ShardReport;
 import io.tidemark.api.proto.Topology;
 import io.tidemark.controller.catalog.CollectionCopies;
 import io.tidemark.controller.catalog.Manifests;
@@ -26,6 +29,7 @@ import io.tidemark.controller.proto.ErasureSnapshot;
 import io.tidemark.controller.proto.Placement;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.proto.ViewUpdate;
+import io.tidemark.controller.sequencer.CutLog;
 import io.tidemark.controller.sequencer.StoredFormat;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -386,6 +390,45 @@ public final class Erasures {
         plan.putAllLogIndexes(erasure.getLogIndexesMap());
         hasPlanChanged = true;
         return erasure;
+    }
+
+    /**
+     * Must precede the commands of the cut. A batch that was in transit at the start of a purge can have the purged text, whether or
+     * not it is void, so the purge extends to its entry.
+     */
+    public void coverLateBatches(Cut cut, List<ShardReport> reports) {
+        for (ShardRange range : cut.getRangesList()) {
+            ShardReport report = CutLog.getReport(range, reports);
+            long minBuiltTs = report.getAfterIndex() > range.getAfterIndex() ? 0 : report.getMinBuiltTs();
+            for (int index = pending.size() - 1;
+                    index >= 0 && pending.get(index).getTs() > minBuiltTs;
+                    index--) {
+                Erasure erasure = pending.get(index);
+                if (erasure.getIsPurge()) {
+                    pending.set(
+                            index,
+                            erasure.toBuilder()
+                                    .putLogIndexes(range.getShardId(), range.getLastIndex())
+                                    .build());
+                    plan.putLogIndexes(range.getShardId(), range.getLastIndex());
+                    hasPlanChanged = true;
+                }
+            }
+        }
+    }
+
+    /**
+     * Makes the shards refuse the batches that were built before a purge. That waits for the GC horizon, because a refusal delays a
+     * batch's writes, and all such batches have usually passed their deadlines by then.
+     */
+    public void raiseBatchFloor(long gcHorizonTs) {
+        for (int index = 0; index < pending.size() && pending.get(index).getTs() <= gcHorizonTs; index++) {
+            Erasure erasure = pending.get(index);
+            if (erasure.getIsPurge() && erasure.getTs() > plan.getBatchFloorTs()) {
+                plan.setBatchFloorTs(erasure.getTs());
+                hasPlanChanged = true;
+            }
+        }
     }
 
     /**

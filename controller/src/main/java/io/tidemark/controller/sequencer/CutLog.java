@@ -132,7 +132,7 @@ public final class CutLog {
     }
 
     /** Returns the element of {@code reports} from which {@link #appendCut} made {@code range}. */
-    static ShardReport getReport(ShardRangeOrBuilder range, List<ShardReport> reports) {
+    public static ShardReport getReport(ShardRangeOrBuilder range, List<ShardReport> reports) {
         return reports.stream()
                 .filter(report ->
                         report.getShardId() == range.getShardId() && report.getLastIndex() == range.getLastIndex())

@@ -139,6 +139,10 @@ public final class ControllerState {
             replacePlacement(entry.getPlacement());
         }
         knownNodes.applyChanges(entry);
+        topology = TopologyChanges.removeDrains(topology, entry.getUndrainedNodeKeysList());
+        if (StoredFormat.tracksIdentity(entry)) {
+            erasures.coverLateBatches(cut, entry.getShardReportsList());
+        }
         List<Reply> replies = new ArrayList<>();
         long outcomesExpiredTs = entry.getRecordsSkips()
                 ? retention.computeRetentionLimit(ts, CommandOutcomes.RETENTION_MICROS)
@@ -159,6 +163,7 @@ public final class ControllerState {
         }
         if (StoredFormat.tracksIdentity(entry)) {
             erasures.retainCopies(copies::isHidden);
+            erasures.raiseBatchFloor(retention.getGcHorizonTs());
             erasures.trackReindexes(
                     copies, entry.getErasureDecisions().getSplitThroughTs() != 0, ts, cutLog.listShards());
         } else if (entry.hasErasureDecisions()) {
@@ -274,6 +279,7 @@ public final class ControllerState {
                 knownNodes,
                 cutLog.listShards(),
                 topology,
+                placement,
                 nodes,
                 settings,
                 getLatestTs());

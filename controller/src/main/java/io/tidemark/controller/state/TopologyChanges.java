@@ -50,6 +50,17 @@ final class TopologyChanges {
         return applyMemberships(topology.build(), change.getMembershipsList(), cutLog);
     }
 
+    static Topology removeDrains(Topology current, List<String> nodeKeys) {
+        return nodeKeys.isEmpty()
+                ? current
+                : current.toBuilder()
+                        .clearDrainingNodes()
+                        .addAllDrainingNodes(current.getDrainingNodesList().stream()
+                                .filter(drained -> !nodeKeys.contains(drained))
+                                .toList())
+                        .build();
+    }
+
     /** Ignores a membership that was planned from an older version, so that no version has two values. */
     static Topology applyMemberships(Topology current, List<GroupMembership> memberships, CutLog cutLog) {
         Topology topology = current;

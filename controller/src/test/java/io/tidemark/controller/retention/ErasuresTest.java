@@ -54,11 +54,17 @@ class ErasuresTest {
             NodeInfo.newBuilder().setName("reader").addRoles("keyword-reader").build();
     private static final NodeInfo LOG_NODE =
             NodeInfo.newBuilder().setName("log").setAddress("log:1").build();
+    private static final NodeInfo INDEXER =
+            NodeInfo.newBuilder().setName("indexer").addRoles("indexer").build();
 
     private ControllerState state = ControllerState.createCluster(
             Genesis.newBuilder().setPartitionCount(2).build());
     private final NodeReport.Builder reader = NodeReport.newBuilder().setNode(READER);
-    private final NodeReport.Builder logNode = NodeReport.newBuilder().setNode(LOG_NODE);
+    private final NodeReport.Builder logNode =
+            NodeReport.newBuilder().setNode(LOG_NODE).putBatchFloorTimestamps(0, Long.MAX_VALUE);
+    private final NodeReport.Builder indexer =
+            NodeReport.newBuilder().setNode(INDEXER).putCleanedTs("indexer", Long.MAX_VALUE);
+    private boolean isIndexerAlive = true;
     private boolean isReaderAlive = true;
     private long clockTs = 1_800_000_000_000_000L;
     private long nextRequestId;
@@ -156,8 +162,9 @@ class ErasuresTest {
                         ChangeTopology.newBuilder().setNodeName("reader").setIsDraining(true))
                 .build());
         advanceClock(Duration.ZERO);
+        advanceClock(Duration.ZERO);
         isReaderAlive = true;
-        assertThat(listBlockers(purgeTs)).isEmpty();
+        assertThat(listBlockersAfterScan(purgeTs)).isEmpty();
         assertThatThrownBy(() -> listBlockers(purgeTs + 1)).hasMessageContaining("is not that of a pending purge");
     }
 
@@ -186,7 +193,7 @@ class ErasuresTest {
         assertThat(listBlockers(purgeTs)).containsExactly("DAMAGE ", "NODE log");
 
         logNode.putErasedLogIndexes(0, lastLogIndex);
-        assertThat(listBlockers(purgeTs)).isEmpty();
+        assertThat(listBlockersAfterScan(purgeTs)).isEmpty();
     }
 
     @Test
@@ -252,7 +259,7 @@ class ErasuresTest {
         assertThat(listBlockers(purgeTs)).containsExactly("NODE reader");
 
         reader.clearErasedLogIndexes();
-        assertThat(listBlockers(purgeTs)).isEmpty();
+        assertThat(listBlockersAfterScan(purgeTs)).isEmpty();
     }
 
     @Test
@@ -367,7 +374,7 @@ class ErasuresTest {
         advanceClock(Duration.ofMinutes(11));
         flushPartitions();
 
-        assertThat(listBlockers(purgeTs))
+        assertThat(listBlockersAfterScan(purgeTs))
                 .as("the blockers of another collection's purge")
                 .isEmpty();
     }
@@ -477,7 +484,7 @@ class ErasuresTest {
         advanceClock(Duration.ofMinutes(11));
         flushPartitions();
         assertThat(getPlan().getTargetsMap()).containsOnlyKeys(0, 1);
-        assertThat(listBlockers(purgeTs)).isEmpty();
+        assertThat(listBlockersAfterScan(purgeTs)).isEmpty();
     }
 
     @Test
@@ -490,12 +497,12 @@ class ErasuresTest {
                 .setChangeTopology(
                         ChangeTopology.newBuilder().setNodeName("reader@old:1").setIsDraining(true))
                 .build());
-        assertThat(listBlockers(purgeTs)).isEmpty();
+        assertThat(listBlockersAfterScan(purgeTs)).isEmpty();
     }
 
     @Test
     void purgeDoesNotWaitForTheOldAddressOfADataDirectory() {
-        assertThat(listBlockers(purgeAfterReaderMoves("old:2", 1))).isEmpty();
+        assertThat(listBlockersAfterScan(purgeAfterReaderMoves("old:2", 1))).isEmpty();
     }
 
     @Test
@@ -530,27 +537,27 @@ class ErasuresTest {
     /** The reader may upload a replaced object from its cache, and be killed before it deletes that object again. */
     @Test
     void purgeWaitsForAScanOfTheStoreThatFollowsTheCleanupOfAllCaches() {
-        logNode.getNodeBuilder().addRoles("indexer");
+        indexer.clearCleanedTs();
         long purgeTs = startPurge("first").getTs();
         advanceClock(Duration.ofMinutes(11));
         flushPartitions();
         isReaderAlive = false;
         advanceClock(Duration.ofSeconds(1));
-        logNode.putCleanedTs("indexer", state.getLatestTs());
+        indexer.putCleanedTs("indexer", state.getLatestTs());
         advanceClock(Duration.ofSeconds(1));
         assertThat(listBlockers(purgeTs)).containsExactly("ABSENT_NODE reader");
 
         isReaderAlive = true;
         reader.putCleanedTs("keyword-reader", state.getLatestTs());
         for (int cut = 0; cut < 3; cut++) {
-            assertThat(listBlockers(purgeTs)).containsExactly("OBJECT_STORE log");
+            assertThat(listBlockers(purgeTs)).containsExactly("OBJECT_STORE indexer");
             advanceClock(Duration.ofSeconds(1));
         }
-        assertThat(ErasurePlans.isCleanupDue(getPlan(), logNode.getCleanedTsOrThrow("indexer"), state.getLatestTs()))
+        assertThat(ErasurePlans.isCleanupDue(getPlan(), indexer.getCleanedTsOrThrow("indexer"), state.getLatestTs()))
                 .isTrue();
 
-        logNode.putCleanedTs("indexer", state.getLatestTs());
-        assertThat(listBlockers(purgeTs)).isEmpty();
+        indexer.putCleanedTs("indexer", state.getLatestTs());
+        assertThat(listBlockersAfterScan(purgeTs)).isEmpty();
     }
 
     @Test
@@ -621,8 +628,94 @@ class ErasuresTest {
         advanceClock(Duration.ofMinutes(11));
         flushPartitions();
 
-        assertThat(listBlockers(earlierTs)).isEmpty();
-        assertThat(listBlockers(laterTs)).isEmpty();
+        assertThat(listBlockersAfterScan(earlierTs)).isEmpty();
+        assertThat(listBlockersAfterScan(laterTs)).isEmpty();
+    }
+
+    @Test
+    void purgeExtendsToABatchThatWasInTransitAtItsStart() {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        appendLogEntry(100);
+        logNode.putErasedLogIndexes(0, lastLogIndex);
+        long purgeTs = startPurge("first").getTs();
+        appendLogEntry(100, purgeTs - 1);
+        long lateIndex = lastLogIndex;
+        appendLogEntry(100, purgeTs);
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        assertThat(listBlockersAfterScan(purgeTs)).containsExactly("NODE log");
+        assertThat(getPlan().getLogIndexesMap()).isEqualTo(Map.of(0, lateIndex));
+
+        logNode.putErasedLogIndexes(0, lateIndex);
+        assertThat(listBlockersAfterScan(purgeTs)).isEmpty();
+    }
+
+    @Test
+    void purgeWaitsUntilNoBatchFromBeforeItCanEnterTheLog() {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        long purgeTs = startPurge("first").getTs();
+        logNode.putBatchFloorTimestamps(0, purgeTs - 1);
+        advanceClock(Duration.ofMinutes(1));
+        assertThat(getPlan().getBatchFloorTs()).isZero();
+        advanceClock(Duration.ofMinutes(10));
+        flushPartitions();
+        assertThat(listBlockersAfterScan(purgeTs)).containsExactly("NODE log");
+
+        logNode.putBatchFloorTimestamps(0, getPlan().getBatchFloorTs());
+        assertThat(listBlockersAfterScan(purgeTs)).isEmpty();
+    }
+
+    @Test
+    void noErasureCompletesWithoutARunningIndexer() {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        setDraining("indexer", true);
+        isIndexerAlive = false;
+        advanceClock(Duration.ofHours(13));
+        long purgeTs = startPurge("first").getTs();
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        assertThat(listBlockersAfterScan(purgeTs)).containsExactly("OBJECT_STORE ");
+        assertThat(getStatus().getErasedThroughTs()).isZero();
+
+        isIndexerAlive = true;
+        assertThat(listBlockersAfterScan(purgeTs)).isEmpty();
+        assertThat(getStatus().getErasedThroughTs()).isPositive();
+    }
+
+    /** Only its replacement aborts the stopped indexer's attempt, and no scan deletes the uploads of an active one. */
+    @Test
+    void theFinalScanFollowsTheReplacementOfADrainedAndStoppedIndexer() {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        Placement placement = state.getPlacement();
+        applyEntry(createEntry()
+                .setPlacement(placement.toBuilder()
+                        .addAssignments(Assignment.newBuilder()
+                                .setRole("indexer")
+                                .setNode(INDEXER.toBuilder().setName("stopped")))));
+        setDraining("stopped", true);
+        long purgeTs = startPurge("first").getTs();
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        assertThat(listBlockersAfterScan(purgeTs)).containsExactly("OBJECT_STORE stopped");
+
+        applyEntry(createEntry().setPlacement(placement));
+        assertThat(listBlockers(purgeTs)).containsExactly("OBJECT_STORE indexer");
+        assertThat(listBlockersAfterScan(purgeTs)).isEmpty();
+    }
+
+    @Test
+    void theDrainOfAnAddressDoesNotHideALaterProcessAtThatAddress() {
+        var _ = purgeAfterReaderMoves("new:1", 2);
+        setDraining("reader@old:1", true);
+        reader.setDirectoryId(3).getNodeBuilder().setAddress("old:1");
+        advanceClock(Duration.ZERO);
+        reader.setDirectoryId(2).getNodeBuilder().setAddress("new:1");
+
+        long purgeTs = startPurge("first").getTs();
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+
+        assertThat(listBlockersAfterScan(purgeTs)).containsExactly("ABSENT_NODE reader@old:1");
     }
 
     private void setDraining(String name, boolean isDraining) {
@@ -710,9 +803,15 @@ class ErasuresTest {
 
     /** The report also covers an earlier, sequenced entry, as it does if the shard has not seen the latest cut. */
     private void appendLogEntry(int sizeBytes) {
+        appendLogEntry(sizeBytes, state.getLatestTs());
+    }
+
+    private void appendLogEntry(int sizeBytes, long builtTs) {
         lastLogIndex++;
         applyEntry(createEntry()
                 .addShardReports(ShardReport.newBuilder()
+                        .setAfterIndex(lastLogIndex - 1)
+                        .setMinBuiltTs(builtTs)
                         .setLastIndex(lastLogIndex)
                         .setNextSequence(lastLogIndex + 1)
                         .addEntrySizes(1 << 20)
@@ -727,6 +826,12 @@ class ErasuresTest {
         return state.assessErasures(listNodes(), SETTINGS).getPurge(purgeTs).getBlockersList().stream()
                 .map(blocker -> blocker.getKind() + " " + blocker.getName())
                 .toList();
+    }
+
+    /** Lets the leader start the final scan, which {@link #indexer} finishes at once. */
+    private List<String> listBlockersAfterScan(long purgeTs) {
+        advanceClock(Duration.ZERO);
+        return listBlockers(purgeTs);
     }
 
     private ErasurePlan getPlan() {
@@ -746,6 +851,10 @@ class ErasuresTest {
                 ClusterStatus.Node.newBuilder()
                         .setReport(logNode)
                         .setIsAlive(true)
+                        .build(),
+                ClusterStatus.Node.newBuilder()
+                        .setReport(indexer)
+                        .setIsAlive(isIndexerAlive)
                         .build());
     }
 

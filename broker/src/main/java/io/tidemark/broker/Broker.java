@@ -25,6 +25,7 @@ import io.tidemark.broker.http.Endpoint;
 import io.tidemark.broker.http.HttpServer;
 import io.tidemark.broker.http.JsonRoute;
 import io.tidemark.broker.http.PrivateListener;
+import io.tidemark.broker.http.ShareNames;
 import io.tidemark.broker.search.DocumentService;
 import io.tidemark.broker.search.ReadOpener;
 import io.tidemark.broker.search.RoundCounters;
@@ -77,9 +78,9 @@ public final class Broker implements AutoCloseable {
     private final BrokerMetrics metrics;
     private final Authenticator authenticator;
     private final HttpServer server;
-    /** A read of the key file can block, so each task has a thread. */
+    /** Each task has a thread, so that none delays the proof of freshness. */
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
-            3, Thread.ofPlatform().name("broker-refresh-", 0).daemon().factory());
+            4, Thread.ofPlatform().name("broker-refresh-", 0).daemon().factory());
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task catches its failures, and close() ends it.
     private Broker(
@@ -166,9 +167,10 @@ public final class Broker implements AutoCloseable {
         routes.addAll(ConsoleRoutes.listRoutes());
         routes.add(metrics.createRoute());
         authenticator = new Authenticator(credentials == null ? null : credentials.getApiKeyPath());
-        PeriodicTasks.scheduleTask(scheduler, 0, REFRESH_INTERVAL_MS, authenticator::reloadKeys);
+        PeriodicTasks.scheduleTask(scheduler, 0, REFRESH_INTERVAL_MS, authenticator::pollKeyFile);
         PeriodicTasks.scheduleTask(scheduler, 0, REFRESH_INTERVAL_MS, this::refreshState);
         PeriodicTasks.scheduleTask(scheduler, 0, AdmissionController.CPU_SAMPLE_INTERVAL_MS, admission::sampleCpu);
+        PeriodicTasks.scheduleTask(scheduler, 0, AdmissionController.OUTAGE_CHECK_INTERVAL_MS, admission::checkOutages);
         RequestClassPreloader.exerciseCodecs();
         awaitReadiness(readiness);
         tree.setAcceptingBatches(true);
@@ -178,7 +180,7 @@ public final class Broker implements AutoCloseable {
                 credentials,
                 routes,
                 authenticator,
-                name -> view.findCollection(name) != null,
+                ShareNames.forView(view),
                 metrics);
     }
 

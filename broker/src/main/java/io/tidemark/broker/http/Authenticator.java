@@ -1,5 +1,6 @@
 package io.tidemark.broker.http;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpHeaderNames;
 import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpHeaders;
 import io.tidemark.api.ErrorCode;
@@ -12,11 +13,12 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the API key of a request. One thread reloads the keys while any number authenticate. */
+/** Finds the API key of a request. Thread-safe. */
 public final class Authenticator {
     /** The caller of a broker that has no credentials. */
     public static final ApiKey LOOPBACK_KEY =
@@ -30,16 +32,12 @@ public final class Authenticator {
 
     private final @Nullable Path path;
     private volatile Map<String, ApiKey> keysByHash = Map.of();
-    private ApiKeyFile appliedFile = ApiKeyFile.EMPTY;
-    private ApiKeyFile lastReadFile = ApiKeyFile.EMPTY;
+    private final @Nullable KeyFilePoller poller;
 
     /** @param path the API key file, or null to allow every request */
     public Authenticator(@Nullable Path path) throws IOException {
         this.path = path;
-        if (path != null) {
-            lastReadFile = ApiKeyFile.readFile(path);
-            applyFile(lastReadFile);
-        }
+        poller = path == null ? null : new KeyFilePoller(path, this::applyFile);
     }
 
     /** Accepts only {@code secret}, which may read and write every collection. */
@@ -50,24 +48,17 @@ public final class Authenticator {
         return authenticator;
     }
 
-    /**
-     * Applies the file once two consecutive calls have read the same content, so that a copy in progress refuses no
-     * valid key. An unreadable file or line grants nothing: the previous keys might include a revoked one.
-     */
-    public void reloadKeys() {
-        if (path == null) {
-            return;
+    /** Starts a read of the key file, and does not block. */
+    public void pollKeyFile() {
+        if (poller != null) {
+            poller.pollFile();
         }
-        ApiKeyFile file;
-        try {
-            file = ApiKeyFile.readFile(path);
-        } catch (IOException e) {
-            file = new ApiKeyFile(List.of(), List.of(), List.of(e.toString()));
-        }
-        if (file.equals(lastReadFile) && !file.equals(appliedFile)) {
-            applyFile(file);
-        }
-        lastReadFile = file;
+    }
+
+    /** Reads the key file on the calling thread. */
+    @VisibleForTesting
+    void reloadKeys() {
+        Objects.requireNonNull(poller).readFile();
     }
 
     ApiKey authenticateRequest(HttpHeaders headers) {
@@ -92,7 +83,6 @@ public final class Authenticator {
         Map<String, ApiKey> keys = new HashMap<>();
         file.keys().forEach(key -> keys.put(key.secretHash(), key));
         keysByHash = keys;
-        appliedFile = file;
         file.errors().forEach(error -> LOGGER.error("Ignoring unreadable API keys: {}", error));
         LOGGER.info("Loaded {} API keys from {}", keys.size(), path);
     }

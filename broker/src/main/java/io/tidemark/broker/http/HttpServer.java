@@ -36,7 +36,6 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,7 +116,7 @@ public final class HttpServer implements AutoCloseable {
             @Nullable NodeCredentials credentials,
             List<Endpoint> endpoints,
             Authenticator authenticator,
-            Predicate<String> isExistingCollection,
+            ShareNames shareNames,
             BrokerMetrics metrics)
             throws IOException {
 
@@ -130,7 +129,7 @@ public final class HttpServer implements AutoCloseable {
                 authenticator,
                 new BrowserGuard(credentials == null),
                 memoryBudget,
-                new ShareNames(isExistingCollection),
+                shareNames,
                 maxConnectionCount,
                 new PauseDetector(Ticker.systemTicker(), InstantSource.system()),
                 metrics);

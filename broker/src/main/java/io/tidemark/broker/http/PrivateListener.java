@@ -38,7 +38,13 @@ public final class PrivateListener implements AutoCloseable {
         this.metrics = metrics;
         socketFactory = credentials == null ? null : createSocketFactory(credentials);
         server = HttpServer.start(
-                HOST, 0, credentials, List.copyOf(routes), Authenticator.forSecret(secret), _ -> true, metrics);
+                HOST,
+                0,
+                credentials,
+                List.copyOf(routes),
+                Authenticator.forSecret(secret),
+                new ShareNames(_ -> true, _ -> ""),
+                metrics);
     }
 
     /** Trusts only this broker's own certificate. */

@@ -16,6 +16,7 @@ import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.snapshot.SnapshotRequest;
 import io.tidemark.broker.snapshot.SnapshotSelector;
 import io.tidemark.query.Deadline;
+import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.route.OutageDiagnosis;
 import io.tidemark.query.route.ReaderPool;
 import io.tidemark.query.tree.QueryTree;
@@ -127,6 +128,9 @@ public final class ReadOpener {
                     partitions,
                     deadline,
                     selectedNanos - startNanos);
+            permit.setOutageCheck(() -> lanes.stream()
+                    .anyMatch(lane -> outages.detectOutages(
+                            new BatchScope(lane, collection.getId(), snapshotTs, partitions), System.nanoTime())));
             context.stages().recordDuration(Stage.ADMISSION, System.nanoTime() - selectedNanos);
             return new SnapshotRead(
                     context,

@@ -9,7 +9,7 @@ import io.tidemark.broker.admission.ReadQueue.WriteDecision;
 import io.tidemark.broker.admission.ReadQueueSimulation.Outcome;
 import io.tidemark.broker.admission.ReadQueueSimulation.SimulatedServer;
 import io.tidemark.query.Deadline;
-import io.tidemark.testsupport.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
@@ -315,16 +315,48 @@ class ReadQueueTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "stalled_tenants_refuse_other_collection", message = "the read of another collection")
     void oneBlockedReadInEachOfManyCollectionsLeavesAnotherOneRead() {
         server.roundTripNanos = 0;
-        List<ReadTicket> tickets = IntStream.rangeClosed(0, ReadQueue.MIN_SHARED_LIMIT)
-                .mapToObj(collectionId -> offerReads(collectionId, 1).getFirst())
-                .toList();
+        List<ReadTicket> tickets = offerOneReadEach(ReadQueue.MIN_SHARED_LIMIT + 1);
+        queue.checkOutages(0);
+        assertThat(tickets.getLast().state).as("beside slow reads").isEqualTo(ReadTicket.State.WAITING);
+
+        tickets.subList(0, ReadQueue.MIN_SHARED_LIMIT).forEach(ticket -> ticket.outageCheck = () -> true);
+        queue.checkOutages(0);
         ReadTicket.State state = tickets.getLast().state;
         tickets.forEach(ticket -> queue.finishRead(ticket, ReaderLoad.getDefaultInstance(), 0));
 
         assertThat(state).as("the read of another collection").isEqualTo(ReadTicket.State.RUNNING);
+    }
+
+    @Test
+    void waitingReadsOfStalledCollectionsNeitherStartNorBlockAnothers() {
+        server.roundTripNanos = 0;
+        List<ReadTicket> tickets = new ArrayList<>(offerOneReadEach(ReadQueue.MIN_SHARED_LIMIT));
+        tickets.forEach(ticket -> ticket.outageCheck = () -> true);
+        queue.checkOutages(0);
+        ReadTicket stalledRead = offerReads(0, 1).getFirst();
+        List<ReadTicket> healthyReads = offerReads(-1, ReadQueue.MIN_CLASS_LIMIT + 1);
+        assertThat(healthyReads).filteredOn(ReadTicket::isWaiting).containsExactly(healthyReads.getLast());
+
+        queue.finishRead(healthyReads.getFirst(), ReaderLoad.getDefaultInstance(), 0);
+        assertThat(healthyReads).noneMatch(ReadTicket::isWaiting);
+        assertThat(stalledRead.isWaiting()).isTrue();
+
+        tickets.forEach(ticket -> ticket.outageCheck = () -> false);
+        queue.checkOutages(0);
+        ReadTicket laterRead = offerReads(-2, 1).getFirst();
+        assertThat(laterRead.isWaiting()).as("after the outage").isTrue();
+
+        tickets.addAll(healthyReads);
+        tickets.addAll(List.of(stalledRead, laterRead));
+        tickets.forEach(ticket -> queue.finishRead(ticket, ReaderLoad.getDefaultInstance(), 0));
+    }
+
+    private List<ReadTicket> offerOneReadEach(int collectionCount) {
+        return IntStream.range(0, collectionCount)
+                .mapToObj(collectionId -> offerReads(collectionId, 1).getFirst())
+                .toList();
     }
 
     private List<ReadTicket> offerReads(long collectionId, int readCount) {

@@ -2,15 +2,21 @@ package io.tidemark.broker.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.grpc.netty.shaded.io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.tidemark.security.Access;
 import io.tidemark.security.ApiKeyFile;
 import io.tidemark.security.ClusterCredentials;
+import io.tidemark.testsupport.Polling;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,6 +103,71 @@ class AuthenticatorTest {
         assertThat(Files.readString(path)).contains("helpdesk read tickets, articles");
         credentials.revokeKey("helpdesk");
         assertThat(Files.readString(path)).doesNotContain("helpdesk");
+    }
+
+    @Test
+    void aRevocationAppliesWhileAnEarlierReadBlocks() throws Exception {
+        String content = Files.readString(path);
+        Path pipe = blockReads();
+        try {
+            Files.move(Files.writeString(directory.resolve("revoked"), ""), path, StandardCopyOption.ATOMIC_MOVE);
+            for (int count = 0; count < 100 && isKeyAccepted(); count++) {
+                pollKeyFile();
+            }
+            assertThat(isKeyAccepted()).isFalse();
+        } finally {
+            try (RandomAccessFile writer = new RandomAccessFile(pipe.toFile(), "rw")) {
+                writer.writeBytes(content);
+            }
+        }
+        Thread.sleep(100);
+        assertThat(isKeyAccepted())
+                .as("after the blocked read has returned the old keys")
+                .isFalse();
+    }
+
+    @Test
+    void aFileThatStaysBlockedGrantsNothingUntilItIsReplaced() throws Exception {
+        Path savedFile = Files.copy(path, directory.resolve("saved"));
+        Path pipe = blockReads();
+        try {
+            for (int count = 0; count < KeyFilePoller.MAX_UNFINISHED_POLL_COUNT; count++) {
+                authenticator.pollKeyFile();
+            }
+            assertThat(isKeyAccepted()).isFalse();
+
+            Files.move(savedFile, path, StandardCopyOption.ATOMIC_MOVE);
+            for (int count = 0; count < 1_000 && !isKeyAccepted(); count++) {
+                pollKeyFile();
+            }
+            assertThat(isKeyAccepted()).isTrue();
+        } finally {
+            new RandomAccessFile(pipe.toFile(), "rw").close();
+        }
+    }
+
+    /** Replaces the key file with a FIFO, and returns another name of it once a read waits for it. */
+    private Path blockReads() throws Exception {
+        Path pipe = directory.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        Files.move(Files.createLink(directory.resolve("pipe-link"), pipe), path, StandardCopyOption.ATOMIC_MOVE);
+        authenticator.pollKeyFile();
+        Polling.createPoller(Duration.ofSeconds(60), Duration.ofMillis(5))
+                .until(() -> Thread.getAllStackTraces().values().stream()
+                        .flatMap(Stream::of)
+                        .anyMatch(frame -> frame.getMethodName().equals("readAllLines")));
+        assertThat(isKeyAccepted()).isTrue();
+        return pipe;
+    }
+
+    private void pollKeyFile() throws InterruptedException {
+        authenticator.pollKeyFile();
+        Thread.sleep(50);
+    }
+
+    private boolean isKeyAccepted() {
+        return catchThrowable(() -> getKeyName("Bearer " + secret)) == null;
     }
 
     private void reloadTwice() {

@@ -76,7 +76,7 @@ abstract class HttpServerFixture {
                 new Authenticator((Path) null),
                 new BrowserGuard(true),
                 budget,
-                new ShareNames(Set.of("tickets", "manuals")::contains),
+                new ShareNames(Set.of("tickets", "manuals")::contains, _ -> ""),
                 getMaxConnectionCount(),
                 new PauseDetector(Ticker.systemTicker(), () -> Instant.now().plusMillis(suspendedMs.get())),
                 metrics);

@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.google.common.io.Closer;
 import io.tidemark.api.proto.LoadStatus;
+import io.tidemark.cli.bulk.BackupCopyOptions;
 import io.tidemark.cli.bulk.BulkLoader;
 import io.tidemark.cli.bulk.FileInput;
 import io.tidemark.cli.bulk.LoadRequest;
@@ -77,6 +78,9 @@ public final class BulkLoadCommand implements Callable<Integer> {
     private LoaderOptions loaderOptions = new LoaderOptions();
 
     @Mixin
+    private BackupCopyOptions backupCopyOptions = new BackupCopyOptions();
+
+    @Mixin
     private BrokerOptions brokers = new BrokerOptions();
 
     @Parameters(paramLabel = "FILE", arity = "1..*", description = "Input files; - is standard input.")
@@ -107,6 +111,7 @@ public final class BulkLoadCommand implements Callable<Integer> {
             try (TidemarkClient client = brokers.createClient(BulkLoader.CLIENT_OPTIONS);
                     BulkLoader loader = loaderOptions.createLoader(
                             client, spec.commandLine().getErr()::println)) {
+                loader.setBackupCopyOptions(backupCopyOptions);
                 printResult(loader.runLoad(request, input), stopwatch.elapsed());
             }
         }

@@ -126,7 +126,7 @@ class MigrationTest {
 
     @Test
     void repairsAStoreThatIsRestoredFromBeforeTheMigration() throws Exception {
-        new CheckpointWriter(controller, cluster.store, directory, Duration.ZERO).updateCheckpoint();
+        new CheckpointWriter(controller, cluster.store, directory, Duration.ZERO, "").updateCheckpoint();
         // The timestamp does not advance, so the indexer overwrites that key.
         Checkpoints.writeCheckpoint(
                 cluster.store,

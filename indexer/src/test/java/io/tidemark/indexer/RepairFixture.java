@@ -139,7 +139,7 @@ abstract class RepairFixture {
 
     /** The indexer may have stopped before it wrote the checkpoint of its last flush. */
     void writeCheckpoint() throws IOException {
-        new CheckpointWriter(controller, cluster.store, directory, Duration.ZERO).updateCheckpoint();
+        new CheckpointWriter(controller, cluster.store, directory, Duration.ZERO, "").updateCheckpoint();
     }
 
     Map<Path, byte[]> copyStore() throws IOException {

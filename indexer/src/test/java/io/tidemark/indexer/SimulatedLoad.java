@@ -23,15 +23,18 @@ import io.tidemark.api.proto.UpdateLoad;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentWriter;
+import io.tidemark.indexer.checkpoint.LoadCopy;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.indexer.store.SegmentCache;
+import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /** The only worker of one bulk load. Each step finishes one task. */
 final class SimulatedLoad {
@@ -41,6 +44,7 @@ final class SimulatedLoad {
     private final List<Mutation> mutations = new ArrayList<>();
     private final UpdateLoad heartbeat;
     private LoadStatus status;
+    private @Nullable Path backupDirectory;
 
     /** Starts a reindex of {@code source}, which must take no write until the load has ended. */
     SimulatedLoad(
@@ -145,6 +149,11 @@ final class SimulatedLoad {
                 .join();
     }
 
+    /** Makes the load copy its remaining segments to a backup. */
+    void setBackupDirectory(Path backupDirectory) {
+        this.backupDirectory = backupDirectory;
+    }
+
     boolean isRunning() {
         return status.getPhase() != LoadPhase.LOAD_PUBLISHED
                 && !controller.isCollectionDropped(heartbeat.getCollectionId());
@@ -187,6 +196,19 @@ final class SimulatedLoad {
                         List.of(),
                         new MergePolicy.Merge(List.of(), true));
         store.putObjects(Maps.toMap(ObjectKeys.listKeys(segments), directory::resolve));
+        if (backupDirectory != null) {
+            try (ObjectStore backup = ObjectStore.open(backupDirectory.toString())) {
+                for (SegmentInfo segment : segments) {
+                    // A lost worker has left the first descriptor, and no object.
+                    SegmentInfo abandoned = segment.toBuilder()
+                            .setName(ObjectKeys.createSegmentName(status.getAttemptId(), partition, 0))
+                            .build();
+                    LoadCopy.writeDescriptor(backup, status.getCollection(), partition, abandoned, directory);
+                    LoadCopy.writeDescriptor(backup, status.getCollection(), partition, segment, directory);
+                }
+                backup.putObjects(Maps.toMap(ObjectKeys.listKeys(segments), directory::resolve));
+            }
+        }
         return segments;
     }
 

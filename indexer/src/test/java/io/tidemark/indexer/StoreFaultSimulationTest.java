@@ -109,6 +109,7 @@ class StoreFaultSimulationTest {
     private SimulatedIndexer indexer;
     private Path backupDirectory;
     private long lastFaultTs;
+    private boolean copiesLoads;
 
     /** A copy that lists the store at {@code startTs}, and reads {@code pendingKeys} later. */
     private record StoreCopy(long startTs, List<String> pendingKeys, Map<String, byte[]> objects) {}
@@ -212,6 +213,43 @@ class StoreFaultSimulationTest {
         repairAllDamage();
 
         assertThat(listDamagedSegments()).isEmpty();
+    }
+
+    /** The first writes leave the log, and all later ones stay in it. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void theBackupAndTheLogRepairAnEmptyStoreAfterLoads(long seed) throws IOException {
+        copiesLoads = true;
+        var _ = mergeLoadAfterBackup(seed);
+        for (int step = 0; step < 30; step++) {
+            switch (random.nextInt(10)) {
+                case 0 -> reindexCollection();
+                case 1 -> {
+                    var _ = loadCollection();
+                }
+                case 2, 3 -> commitEdit(indexer.flushPartition(random.nextInt(PARTITION_COUNT)));
+                case 4 -> mergeSegments();
+                default -> writeRecord();
+            }
+        }
+
+        loseStoreAndRepair();
+
+        assertThat(listDamagedSegments()).isEmpty();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void repairsFromLoadCopiesChangeNoSnapshot(long seed) throws IOException {
+        copiesLoads = true;
+        startCluster(seed);
+        runSteps(STEP_COUNT / 2, () -> {
+            if (random.nextInt(5) == 0) {
+                advanceLoads();
+            } else {
+                runStep();
+            }
+        });
     }
 
     /** The load follows the backup, and its rows have no source. */
@@ -489,10 +527,18 @@ class StoreFaultSimulationTest {
         return loaded;
     }
 
+    private SimulatedLoad startLoad() {
+        SimulatedLoad load = new SimulatedLoad(controller, store, directory.resolve("loads"), random, ID_COUNT);
+        if (copiesLoads) {
+            load.setBackupDirectory(backupDirectory);
+        }
+        return load;
+    }
+
     /** Returns a collection that has loaded rows in partition 0. */
     private Collection loadCollection() throws IOException {
         while (true) {
-            SimulatedLoad load = new SimulatedLoad(controller, store, directory.resolve("loads"), random, ID_COUNT);
+            SimulatedLoad load = startLoad();
             while (load.isRunning()) {
                 load.finishTask(model);
             }
@@ -667,7 +713,7 @@ class StoreFaultSimulationTest {
                                 .setCollectionId(selectElement(controller.listCollections(""))
                                         .getId())));
             }
-            loads.add(new SimulatedLoad(controller, store, directory.resolve("loads"), random, ID_COUNT));
+            loads.add(startLoad());
         }
         SimulatedLoad load = selectElement(loads);
         for (int taskCount = random.nextInt(5); taskCount > 0 && load.isRunning(); taskCount--) {

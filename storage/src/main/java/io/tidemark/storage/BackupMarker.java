@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 
-/** The empty object {@code backup-v1-<cluster id>}. Only {@code tidemark backup} may change a location that has one. */
+/** The empty object {@code backup-v1-<cluster id>}. No node may change a location that has one. */
 public final class BackupMarker {
     private static final String PREFIX = "backup-v1-";
 

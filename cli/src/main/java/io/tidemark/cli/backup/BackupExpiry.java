@@ -7,6 +7,8 @@ import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.indexer.checkpoint.Checkpoints;
+import io.tidemark.indexer.checkpoint.LoadCopy;
+import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -47,7 +49,8 @@ public final class BackupExpiry {
                 retention,
                 findLastCompleteBackups(
                         keys, new IncompleteCollections(committed.content(), damagedKeys).listCollections()));
-        deleteUnnamedObjects(location.getDeletionCandidates());
+        Set<String> loadedNames = expireLoadCopies(/* isCommitted= */ true);
+        deleteUnnamedObjects(location.getDeletionCandidates(), loadedNames);
         abortUploads(sourceKeys);
         location.deleteAnnouncements(committed);
         return deletedCount;
@@ -69,13 +72,16 @@ public final class BackupExpiry {
         collections.removeIf(collection -> CollectionNames.isHidden(collection.getName()));
         neededKeys.addAll(findLastCompleteBackups(keys, collections));
         int deletedCount = deleteCheckpoints(keys, retention, neededKeys);
+        Set<String> loadedNames = expireLoadCopies(/* isCommitted= */ false);
         // These were replaced before the newest backup, so no concurrent run can name them. The announcement may need
         // their space.
-        deleteUnnamedObjects(location.listEarlierObjects().stream()
-                .map(SegmentObject::getKey)
-                .collect(Collectors.toSet()));
+        deleteUnnamedObjects(
+                location.listEarlierObjects().stream()
+                        .map(SegmentObject::getKey)
+                        .collect(Collectors.toSet()),
+                loadedNames);
         location.announceCheckpoint(committed);
-        deleteUnnamedObjects(location.getDeletionCandidates());
+        deleteUnnamedObjects(location.getDeletionCandidates(), loadedNames);
         abortUploads(sourceKeys);
         return deletedCount;
     }
@@ -147,8 +153,23 @@ public final class BackupExpiry {
         return isNeeded;
     }
 
-    private void deleteUnnamedObjects(Set<String> candidateKeys) throws IOException {
+    /** Deletes the descriptors of the expired load copies, and returns the segment names of the others. */
+    private Set<String> expireLoadCopies(boolean isCommitted) throws IOException {
+        LoadCopyExpiry expiry = new LoadCopyExpiry(committed.content(), isCommitted, damagedKeys);
+        Set<LoadCopy> copies = location.listLoadCopies();
+        store.deleteObjects(copies.stream()
+                .filter(expiry::isExpired)
+                .map(LoadCopy::formatKey)
+                .toList());
+        return copies.stream()
+                .filter(copy -> !expiry.isExpired(copy))
+                .map(LoadCopy::segmentName)
+                .collect(Collectors.toSet());
+    }
+
+    private void deleteUnnamedObjects(Set<String> candidateKeys, Set<String> loadedNames) throws IOException {
         Set<String> keys = new HashSet<>(candidateKeys);
+        keys.removeIf(key -> loadedNames.contains(ObjectKeys.getSegmentName(key)));
         // A concurrent run may have replaced this checkpoint since the listing.
         committed.listObjects().forEach(object -> keys.remove(object.getKey()));
         for (String key : Checkpoints.listKeys(store)) {
@@ -164,7 +185,7 @@ public final class BackupExpiry {
         location.forgetObjects(keys);
     }
 
-    /** A concurrent run whose upload fails uses the complete object, or a checkpoint that is at least as new. */
+    /** A concurrent run whose upload fails uses the complete object, or a checkpoint that is at least as new. A load repeats its upload. */
     private void abortUploads(Set<String> sourceKeys) throws IOException {
         Set<String> completeKeys = new HashSet<>(store.listKeys(""));
         completeKeys.removeAll(damagedKeys);

@@ -7,6 +7,7 @@ import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.indexer.checkpoint.Checkpoints;
+import io.tidemark.indexer.checkpoint.LoadCopy;
 import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.storage.BackupMarker;
 import io.tidemark.storage.ObjectStore;
@@ -26,6 +27,7 @@ import java.util.Set;
  * which no newer checkpoint can name. A run with an older checkpoint reports the newer one if it finds it; otherwise
  * the newer run finds the older one. A run that deletes before its commit first writes an empty object
  * {@code pending-<checkpoint key>} instead, and a run with an older checkpoint that finds it chooses a newer one.
+ * The objects of a {@link LoadCopy} precede their first checkpoint, so they stay unless the run's own checkpoint ends that copy.
  */
 public final class BackupLocation {
     private static final String STORE_MARKER_PREFIX = "cluster-v1-";
@@ -38,6 +40,7 @@ public final class BackupLocation {
     private final Path temporaryDirectory;
     private final Map<String, Long> initialSizesByKey;
     private final List<String> initialCheckpointKeys;
+    private final List<LoadCopy> initialLoadCopies;
     /** The objects of the initial checkpoints, which earlier runs have verified. */
     private final Map<String, SegmentObject> verifiedObjectsByKey = new HashMap<>();
     /** Those that a run has omitted since, because their copy was damaged or missing. */
@@ -63,6 +66,8 @@ public final class BackupLocation {
         initialSizesByKey.keySet().stream()
                 .filter(key -> ObjectKeys.parseAttemptId(key).isPresent())
                 .forEach(deletionCandidates::add);
+        // After the objects, because a load writes a descriptor before them.
+        initialLoadCopies = LoadCopy.listCopies(store);
         markLocation();
         for (String key : initialCheckpointKeys) {
             try {
@@ -162,6 +167,13 @@ public final class BackupLocation {
 
     List<SegmentObject> listEarlierObjects() {
         return List.copyOf(verifiedObjectsByKey.values());
+    }
+
+    /** Includes those whose descriptor a run with a newer checkpoint has deleted since the start. */
+    Set<LoadCopy> listLoadCopies() throws IOException {
+        Set<LoadCopy> copies = new HashSet<>(initialLoadCopies);
+        copies.addAll(LoadCopy.listCopies(store));
+        return copies;
     }
 
     Set<String> getDeletionCandidates() {

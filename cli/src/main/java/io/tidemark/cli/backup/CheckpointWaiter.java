@@ -87,6 +87,10 @@ public final class CheckpointWaiter implements BackupCopier.CheckpointSource {
                     .setHasEarlierCollections(true)
                     .clearCollections()
                     .addAllCollections(content.getEarlierCatalog().getCollectionsList());
+            for (Collection later : content.getCollectionsList()) {
+                selected.addLaterCollectionIds(later.getId());
+                later.getReindexSourcesList().forEach(source -> selected.addLaterCollectionIds(source.getId()));
+            }
         } else {
             selected.setSnapshotTs(Checkpoints.getMinFlushedTs(content));
         }

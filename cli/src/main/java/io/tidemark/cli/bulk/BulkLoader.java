@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidemark.api.cluster.ClusterId;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.LoadStatus;
 import io.tidemark.cli.backup.BackupLocation;
 import io.tidemark.cli.backup.WorkDirectory;
@@ -19,6 +20,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * One process's threads, temporary files and connection to the object store, for any number of loads. Thread-safe. Until it
@@ -44,6 +46,7 @@ public final class BulkLoader implements Closeable {
     private final Thread shutdownHook;
 
     private volatile boolean requiresClusterEndpoint;
+    private volatile BackupCopyOptions backupCopyOptions = new BackupCopyOptions();
 
     @GuardedBy("this")
     private @Nullable ObjectStore store;
@@ -96,6 +99,32 @@ public final class BulkLoader implements Closeable {
     /** For a command whose {@code AWS_*} may name another server on purpose. */
     public void requireClusterEndpoint() {
         requiresClusterEndpoint = true;
+    }
+
+    public void setBackupCopyOptions(BackupCopyOptions options) {
+        backupCopyOptions = options;
+    }
+
+    /** Must follow {@link #confirmStore}. Returns null if the load gets no copy, and throws if it needs one that cannot be written. */
+    @Nullable
+    LoadCopier openCopier(Collection collection, Path workerDirectory) throws IOException {
+        String location = Objects.requireNonNullElse(backupCopyOptions.location, liveStoreCheck.getBackupLocation());
+        if (backupCopyOptions.isDisabled || location.isEmpty()) {
+            return null;
+        }
+        JsonNode status = client.client().getStatusJson();
+        LoadCopier copier = LoadCopier.openCopier(
+                location,
+                backupCopyOptions.location != null
+                        || status.path("last_backup_ts").asLong() != 0,
+                new ClusterId(status.path("cluster_id").asString()),
+                collection,
+                workerDirectory);
+        if (copier == null) {
+            messages.accept("warning: backup_location " + location
+                    + " has no backup of this cluster yet; take one after the load");
+        }
+        return copier;
     }
 
     /** A directory with the store's path on another machine would accept the segments, which no reader could find. */

@@ -2,6 +2,7 @@ package io.tidemark.cli.bulk;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
+import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.cli.backup.StoredCheckpoint;
 import io.tidemark.indexer.checkpoint.Checkpoints;
@@ -9,6 +10,7 @@ import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -27,6 +29,7 @@ final class LiveStoreCheck {
     private final Set<Creation> confirmed = new HashSet<>();
     private String newestKey = "";
     private Set<Creation> creations = Set.of();
+    private String backupLocation = "";
 
     /** Controllers on restored disks assign an id again. */
     private record Creation(long id, long ts) {
@@ -39,6 +42,11 @@ final class LiveStoreCheck {
         this.timeout = timeout;
     }
 
+    /** Returns the indexers' {@code backup_location}, which is empty if they have none. Valid after a proof. */
+    synchronized String getBackupLocation() {
+        return backupLocation;
+    }
+
     /** Returns false while there is no proof, and throws once the timeout has passed without one. */
     synchronized boolean confirmStore(ObjectStore store, Collection loading) throws IOException {
         Creation creation = new Creation(loading);
@@ -47,8 +55,11 @@ final class LiveStoreCheck {
         }
         String key = Iterables.getLast(Checkpoints.listKeys(store), "");
         if (!key.equals(newestKey)) {
-            creations = StoredCheckpoint.readCheckpoint(store, key).stream()
-                    .flatMap(checkpoint -> checkpoint.content().getCollectionsList().stream())
+            Optional<Checkpoint> newest =
+                    StoredCheckpoint.readCheckpoint(store, key).map(StoredCheckpoint::content);
+            newest.ifPresent(checkpoint -> backupLocation = checkpoint.getBackupLocation());
+            creations = newest.stream()
+                    .flatMap(checkpoint -> checkpoint.getCollectionsList().stream())
                     .map(Creation::new)
                     .collect(Collectors.toSet());
             newestKey = key;

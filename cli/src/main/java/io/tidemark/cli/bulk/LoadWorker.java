@@ -76,6 +76,9 @@ final class LoadWorker implements Closeable {
     private final Semaphore finishedTasks = new Semaphore(0);
     private LoadStatus status;
     private @Nullable ChunkExchange exchange;
+    /** Set before the first task starts. */
+    private @Nullable LoadCopier copier;
+
     private List<Long> inputWorkerIds = List.of();
     private int maxBuildCount;
 
@@ -220,6 +223,8 @@ final class LoadWorker implements Closeable {
     private void startOwnedTasks() throws IOException {
         if (exchange == null) {
             checkStoreWritable();
+            // A repair builds the rows of a reindex again from its source.
+            copier = input.isReindex() ? null : loader.openCopier(status.getCollection(), directory);
             exchange = request.workerCount() == 1
                             && 2 * input.estimateSizeBytes()
                                     < Files.getFileStore(directory).getUsableSpace()
@@ -284,6 +289,15 @@ final class LoadWorker implements Closeable {
                     VerifiedStore.uploadObjects(store, List.of(object), directory);
                     return Files.deleteIfExists(directory.resolve(object.getKey()));
                 }));
+        LoadCopier backupCopier = copier;
+        if (backupCopier != null) {
+            for (SegmentInfo segment : segments) {
+                StoreRetries.runTransfer(() -> {
+                    backupCopier.copySegment(store, partition, segment);
+                    return segment;
+                });
+            }
+        }
         return segments;
     }
 
@@ -364,6 +378,7 @@ final class LoadWorker implements Closeable {
             loader.messages.accept("The indexers will delete the load's temporary objects, because this worker cannot: "
                     + failure.getMessage());
         } finally {
+            IOUtils.close(copier);
             IOUtils.rm(directory);
             if (wasInterrupted) {
                 Thread.currentThread().interrupt();

@@ -83,6 +83,7 @@ public final class Recovery implements Closeable {
         loader = new BulkLoader(
                 client, null, options.temporaryDirectory, Runtime.getRuntime().availableProcessors(), messages);
         loader.requireClusterEndpoint();
+        loader.setBackupCopyOptions(options.backupCopyOptions);
     }
 
     /**

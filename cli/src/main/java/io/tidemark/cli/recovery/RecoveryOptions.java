@@ -1,10 +1,12 @@
 package io.tidemark.cli.recovery;
 
 import io.tidemark.api.proto.Collection;
+import io.tidemark.cli.bulk.BackupCopyOptions;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A picocli mixin with the options that say what {@code recover} restores, and how. */
@@ -54,6 +56,9 @@ public final class RecoveryOptions {
             paramLabel = "DIR",
             description = "Holds one partition's rows and text at a time. Default: ${DEFAULT-VALUE}.")
     Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Mixin
+    BackupCopyOptions backupCopyOptions = new BackupCopyOptions();
 
     String getTargetName(Collection collection) {
         return newName == null ? collection.getName() : newName;

@@ -15,9 +15,12 @@ import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentDamage;
+import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.TimestampRange;
 import io.tidemark.cli.backup.BackupCopier.Verification;
 import io.tidemark.indexer.checkpoint.Checkpoints;
+import io.tidemark.indexer.checkpoint.LoadCopy;
+import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.storage.BackupMarker;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
@@ -89,6 +92,76 @@ class BackupCopierTest {
         assertThat(verifyBackups()).isEqualTo(2);
         assertThat(Files.getAttribute(targetDirectory.resolve(formatKey(1)), "unix:nlink"))
                 .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"not created", "loading", "loaded after the manifests", "damaged", "damaged reindex"})
+    void aLoadCopyStaysUntilABackupHasItsRows(String state) throws Exception {
+        replaceSegments(1);
+        runBackup(target, Duration.ZERO);
+        Collection.Builder loaded =
+                createCollection(2, "even").setCreatedTs(state.equals("not created") ? 2_500_000 : 1);
+        String descriptorKey = writeLoadCopy(loaded.build());
+        evenCollections = switch (state) {
+            case "not created" -> List.of();
+            case "loading" -> List.of(loaded.clone().setIsLoading(true).build());
+            case "loaded after the manifests" ->
+                List.of(loaded.clone().setLoadedTs(2).build());
+            case "damaged" -> List.of(loaded.build());
+            default ->
+                List.of(createCollection(2, "even").addReindexSources(loaded).build());
+        };
+        replaceSegments(1, 4);
+        if (state.startsWith("damaged")) {
+            damageObject(sourceDirectory.resolve(formatKey(4)), "missing");
+        }
+
+        runBackup(target, Duration.ZERO);
+        assertThat(target.listKeys("")).contains(descriptorKey, formatKey(2));
+
+        evenCollections = List.of(loaded.build());
+        replaceSegments(1, 4);
+        runBackup(target, Duration.ZERO);
+        assertThat(target.listKeys("")).doesNotContain(descriptorKey, formatKey(2));
+    }
+
+    @Test
+    void theCopyOfAnEndedLoadDoesNotKeepALocationFull() throws Exception {
+        replaceSegments(1);
+        runBackup(target, Duration.ZERO);
+        String descriptorKey = writeLoadCopy(createCollection(3, "ended").build());
+        replaceSegments(1, 4);
+
+        runBackup(limitObjectCount(2), Duration.ZERO);
+
+        assertThat(target.listKeys("")).contains(formatKey(4)).doesNotContain(descriptorKey, formatKey(2));
+    }
+
+    @Test
+    void anEarlierCatalogEndsNoCopyOfAHiddenCollection() {
+        Collection loading = createCollection(3, "loading").setIsLoading(true).build();
+        Checkpoint.Builder checkpoint = Checkpoint.newBuilder().addCollections(loading);
+        checkpoint.addManifestsBuilder().setFlushedTs(30);
+        checkpoint.getEarlierCatalogBuilder().setSnapshotTs(20);
+
+        LoadCopyExpiry expiry = new LoadCopyExpiry(
+                CheckpointWaiter.selectSnapshot(new StoredCheckpoint("key", checkpoint.build()))
+                        .content(),
+                true,
+                Set.of());
+
+        assertThat(expiry.isExpired(new LoadCopy(loading, 0, "a1-p0-1"))).isFalse();
+        assertThat(expiry.isExpired(new LoadCopy(createCollection(4, "dropped").build(), 0, "a2-p0-1")))
+                .isTrue();
+    }
+
+    /** Copies the segment with sequence 2, and returns the key of its descriptor. */
+    private String writeLoadCopy(Collection collection) throws IOException {
+        String name = ObjectKeys.getSegmentName(formatKey(2));
+        LoadCopy.writeDescriptor(
+                target, collection, 0, SegmentInfo.newBuilder().setName(name).build(), directory);
+        Files.write(targetDirectory.resolve(formatKey(2)), createContent(formatKey(2)));
+        return new LoadCopy(collection, 0, name).formatKey();
     }
 
     @Test

@@ -36,6 +36,7 @@ public final class CheckpointWriter {
     private final ClusterView view;
     private final ObjectStore store;
     private final Path scratchDirectory;
+    private final String backupLocation;
     private final CheckpointHold hold;
     private final CatalogHistory catalogHistory;
     private final long createdTs;
@@ -48,7 +49,13 @@ public final class CheckpointWriter {
     private long writtenTs;
     private boolean isStoreLow;
 
-    public CheckpointWriter(ClusterView view, ObjectStore store, Path scratchDirectory, Duration storeCopyHold) {
+    /** @param backupLocation empty if there is no backup */
+    public CheckpointWriter(
+            ClusterView view, ObjectStore store, Path scratchDirectory, Duration storeCopyHold, String backupLocation) {
+        // Another process reads the path.
+        this.backupLocation = backupLocation.isEmpty() || backupLocation.contains("://")
+                ? backupLocation
+                : Path.of(backupLocation).toAbsolutePath().toString();
         this.view = view;
         this.store = store;
         this.scratchDirectory = scratchDirectory;
@@ -113,6 +120,7 @@ public final class CheckpointWriter {
                 .setClusterId(ClusterId.fromCursorKey(view.getCursorKey()).text())
                 .setPosition(getLatestPosition())
                 .setEpochHistory(view.getEpochHistory())
+                .setBackupLocation(backupLocation)
                 .build();
         // A collection may use a partition that was added during the capture.
         return captured.getManifestsCount() == view.getPartitionCount() ? captured : captureView();

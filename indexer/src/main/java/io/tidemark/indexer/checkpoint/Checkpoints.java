@@ -99,9 +99,14 @@ public final class Checkpoints {
 
     public static void writeCheckpoint(ObjectStore store, long ts, Checkpoint checkpoint, Path scratchDirectory)
             throws IOException {
+        writeCheckpoint(store, formatKey(ts), checkpoint, scratchDirectory);
+    }
+
+    static void writeCheckpoint(ObjectStore store, String key, Checkpoint checkpoint, Path scratchDirectory)
+            throws IOException {
         Path file = Files.createDirectories(scratchDirectory).resolve("catalog.tmp");
         try {
-            store.putObjects(Map.of(formatKey(ts), Files.write(file, addChecksum(checkpoint.toByteArray()))));
+            store.putObjects(Map.of(key, Files.write(file, addChecksum(checkpoint.toByteArray()))));
         } finally {
             Files.deleteIfExists(file);
         }

@@ -108,7 +108,8 @@ public final class GarbageCollector {
                 controller.getView(),
                 store,
                 config.dataDirectory(),
-                config.settings().computeStoreCopyHold());
+                config.settings().computeStoreCopyHold(),
+                config.settings().backupLocation());
         if (config.settings().computeStoreCopyHold().compareTo(config.settings().computeRequiredCopyHold()) < 0) {
             LOG.warn(
                     "max_erasure_delay limits the copy hold to {} s, but a copy of the store that takes all of"

@@ -2,8 +2,11 @@ package io.tidemark.indexer.repair;
 
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.Checkpoint;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.checkpoint.Checkpoints;
+import io.tidemark.indexer.checkpoint.LoadCopy;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +45,16 @@ final class BackupSource implements AutoCloseable {
     @Nullable
     Checkpoint readCheckpoint(String key) {
         return readBackup(backup -> Checkpoints.readCheckpoint(backup, key));
+    }
+
+    /** Returns the segments that workers have begun to copy. Each one has all rows that the load put into the partition. */
+    List<SegmentInfo> listLoadedSegments(Collection collection, int partition) {
+        List<LoadCopy> copies = Objects.requireNonNullElse(readBackup(LoadCopy::listCopies), List.of());
+        return copies.stream()
+                .filter(copy -> copy.isOfCollection(collection) && copy.partition() == partition)
+                .flatMap(copy -> Stream.ofNullable(
+                        readBackup(backup -> copy.readSegment(backup).orElse(null))))
+                .toList();
     }
 
     /** Copies the object into {@code directory}. Returns false unless the backup has it with the expected content. */

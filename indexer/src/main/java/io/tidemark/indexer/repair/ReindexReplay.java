@@ -157,7 +157,7 @@ final class ReindexReplay {
 
     private @Nullable List<SegmentInfo> rebuildSourceLoad(PartitionManifest base) throws IOException {
         return source.getReindexSourcesCount() == 0
-                ? null
+                ? workspace.fetchLoadCopy(source, base.getPartition(), 0)
                 : new ReindexReplay(context, workspace, checkpoints, source, base.getPartition()).rebuildLoad(0);
     }
 

@@ -1,6 +1,7 @@
 package io.tidemark.indexer.repair;
 
 import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.migration.LegacySegments;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import org.apache.lucene.util.IOConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The local files of one repair attempt. The segments that it writes stay local until {@link #uploadSegments}, and the
@@ -84,6 +86,26 @@ final class RepairWorkspace implements AutoCloseable {
             }
             VerifiedStore.verifyCopy(object, getDirectory());
         }
+    }
+
+    /**
+     * Returns the segment that a bulk load has copied to the backup, with an empty range at {@code boundTs}, after {@link
+     * #fetchRowsAndText}. Returns null if there is no complete copy.
+     */
+    @Nullable
+    List<SegmentInfo> fetchLoadCopy(Collection collection, int segmentPartition, long boundTs) throws IOException {
+        for (SegmentInfo segment : backup.listLoadedSegments(collection, segmentPartition)) {
+            try {
+                fetchRowsAndText(segmentPartition, segment);
+                return List.of(segment.toBuilder()
+                        .setAfterTs(boundTs)
+                        .setThroughTs(boundTs)
+                        .build());
+            } catch (DamagedObjectException _) {
+                // Its worker may have been lost, and another has then built the partition.
+            }
+        }
+        return null;
     }
 
     /** Frees the space of a segment, unless it is of this partition, whose replay may read it. */

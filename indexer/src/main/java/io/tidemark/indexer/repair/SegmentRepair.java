@@ -155,7 +155,8 @@ final class SegmentRepair {
             return null;
         }
         Collection collection = view.findCollectionById(target.info().getCollectionIds(0));
-        List<SegmentInfo> parts = collection == null
+        // The backup's copy of any other load has the target's own objects.
+        List<SegmentInfo> parts = collection == null || collection.getReindexSourcesCount() == 0
                 ? null
                 : rebuildLoad(collection, target.info().getThroughTs());
         if (parts == null) {
@@ -175,15 +176,14 @@ final class SegmentRepair {
     }
 
     private @Nullable List<SegmentInfo> rebuildLoad(Collection collection, long boundTs) throws IOException {
-        if (collection.getReindexSourcesCount() == 0) {
-            return null;
-        }
         List<Long> key = List.of(collection.getId(), boundTs);
         if (!rebuiltLoads.containsKey(key)) {
             rebuiltLoads.put(
                     key,
-                    new ReindexReplay(context, workspace, checkpoints, collection, target.partition())
-                            .rebuildLoad(boundTs));
+                    collection.getReindexSourcesCount() == 0
+                            ? workspace.fetchLoadCopy(collection, target.partition(), boundTs)
+                            : new ReindexReplay(context, workspace, checkpoints, collection, target.partition())
+                                    .rebuildLoad(boundTs));
         }
         return rebuiltLoads.get(key);
     }

@@ -58,7 +58,7 @@ class CheckpointWriterTest {
     @Test
     void aCheckpointIsOnlyInTheHistoryOfItsCluster() throws IOException {
         ClusterView view = createView("key", 1);
-        new CheckpointWriter(view, cluster.store, directory, Duration.ZERO).updateCheckpoint();
+        new CheckpointWriter(view, cluster.store, directory, Duration.ZERO, "").updateCheckpoint();
         Checkpoint checkpoint = readCheckpoint();
 
         assertThat(Checkpoints.isInHistory(checkpoint, view)).isTrue();
@@ -295,7 +295,7 @@ class CheckpointWriterTest {
 
     private CheckpointWriter createWriter() {
         return new CheckpointWriter(
-                cluster.controller, cluster.store, directory.resolve("scratch"), settings.computeStoreCopyHold());
+                cluster.controller, cluster.store, directory.resolve("scratch"), settings.computeStoreCopyHold(), "");
     }
 
     private Checkpoint readCheckpoint() throws IOException {

@@ -131,9 +131,9 @@ class GarbageCollectorTest {
         Path orphan = Files.createFile(directory.resolve("store/a0-p0-2.rows"));
         NodeConfig config = cluster.createConfig("indexer", Role.INDEXER);
         ClusterView view = cluster.controller.getView();
-        CheckpointWriter firstWriter = new CheckpointWriter(view, cluster.store, directory, Duration.ZERO);
+        CheckpointWriter firstWriter = new CheckpointWriter(view, cluster.store, directory, Duration.ZERO, "");
         firstWriter.updateCheckpoint();
-        assertThat(new CheckpointWriter(view, cluster.store, directory, Duration.ZERO).needsTakeover())
+        assertThat(new CheckpointWriter(view, cluster.store, directory, Duration.ZERO, "").needsTakeover())
                 .isFalse();
 
         cluster.controller.commitCut(60_000_000, true);

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Rows that a bulk load has added since the last backup must survive the loss of their segment.
+"""Without a backup, loaded rows must survive the loss of their segment within log_retention, as written rows do.
 
---control takes the backup after the load.
+--control imports the rows.
 """
 
 import json
@@ -17,15 +17,11 @@ def run_checked_command(cluster: BackupCluster, *arguments: object) -> None:
 
 def run_scenario() -> str | None:
     cluster = BackupCluster(partitions=1, is_dev=True)
-    backup_directory = cluster.settings["backup_location"] = cluster.root_directory / "backup"
-    backup_arguments = ("backup", "--object-store", cluster.object_directory, "--to", backup_directory)
     with cluster:
-        run_checked_command(cluster, *backup_arguments)
         input_path = cluster.root_directory / "tickets.jsonl"
         input_path.write_text("".join(json.dumps({"id": f"t-{index}", "text": "refund"}) + "\n" for index in range(50)))
-        run_checked_command(cluster, "bulk-load", "--collection", "tickets", input_path)
-        if IS_CONTROL:
-            run_checked_command(cluster, *backup_arguments)
+        run_checked_command(cluster, "import" if IS_CONTROL else "bulk-load", "--collection", "tickets", input_path)
+        cluster.flush_partitions()
         remove_objects(cluster, "a*-p*")
         if losses := wait_for_repairs(cluster):
             return f"expected a repair of the loaded rows; got the lost segments {losses}"

@@ -1,0 +1,46 @@
+package io.tidemark.cli.backup;
+
+import io.tidemark.api.cluster.Partitioning;
+import io.tidemark.api.proto.Checkpoint;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.indexer.checkpoint.LoadCopy;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Decides from one checkpoint which {@link LoadCopy load copies} no repair needs any more. */
+final class LoadCopyExpiry {
+    private final Checkpoint checkpoint;
+    private final boolean isCommitted;
+    private final IncompleteCollections incomplete;
+
+    /** @param isCommitted whether the backup location has the checkpoint and its objects, except {@code damagedKeys} */
+    LoadCopyExpiry(Checkpoint checkpoint, boolean isCommitted, Set<String> damagedKeys) {
+        this.checkpoint = checkpoint;
+        this.isCommitted = isCommitted;
+        incomplete = new IncompleteCollections(checkpoint, damagedKeys);
+    }
+
+    /** Returns true if each collection whose rows stem from the load is dropped, or is whole in this backup. */
+    boolean isExpired(LoadCopy copy) {
+        List<Collection> dependents = checkpoint.getCollectionsList().stream()
+                .filter(collection -> Stream.concat(Stream.of(collection), collection.getReindexSourcesList().stream())
+                        .anyMatch(copy::isOfCollection))
+                .toList();
+        if (dependents.isEmpty()) {
+            return copy.createdTs() <= checkpoint.getSnapshotTs()
+                    && !checkpoint.getLaterCollectionIdsList().contains(copy.collectionId());
+        }
+        return isCommitted && dependents.stream().allMatch(this::hasAllRows);
+    }
+
+    /** A checkpoint's catalog can be slightly newer than its manifests. */
+    private boolean hasAllRows(Collection collection) {
+        return !collection.getIsLoading()
+                && !incomplete.test(collection)
+                && Arrays.stream(Partitioning.listPartitions(collection, checkpoint.getManifestsCount()))
+                        .allMatch(partition ->
+                                checkpoint.getManifests(partition).getLoadTs() >= collection.getLoadedTs());
+    }
+}

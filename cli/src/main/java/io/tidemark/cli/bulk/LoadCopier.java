@@ -1,0 +1,107 @@
+package io.tidemark.cli.bulk;
+
+import io.tidemark.api.cluster.ClusterId;
+import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.indexer.checkpoint.LoadCopy;
+import io.tidemark.storage.BackupMarker;
+import io.tidemark.storage.ObjectStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a {@link LoadCopy} of each segment of one load. A worker reports a segment only afterwards, so the backup and the
+ * log have every row of the collection from its publication on. Thread-safe.
+ */
+final class LoadCopier implements Closeable {
+    /** The segment name of an empty descriptor, which tests the access and expires with the load's copies. */
+    private static final String PROBE_NAME = "probe";
+
+    private final ObjectStore backup;
+    private final ClusterId clusterId;
+    private final Collection collection;
+    private final Path directory;
+
+    private LoadCopier(ObjectStore backup, ClusterId clusterId, Collection collection, Path directory) {
+        this.backup = backup;
+        this.clusterId = clusterId;
+        this.collection = collection;
+        this.directory = directory;
+    }
+
+    /**
+     * Returns null if the location has no backup of the cluster that this process can read, and none is required.
+     *
+     * @param isRequired whether a backup is known to exist, so that its absence shows a wrong path or wrong credentials
+     */
+    static @Nullable LoadCopier openCopier(
+            String location, boolean isRequired, ClusterId clusterId, Collection collection, Path directory)
+            throws IOException {
+        ObjectStore backup = null;
+        boolean hasMarker = false;
+        try {
+            if (ObjectStore.isMissingDirectory(location)) {
+                throw new IOException("The directory does not exist");
+            }
+            backup = ObjectStore.openBackup(location);
+            LoadCopier copier = new LoadCopier(backup, clusterId, collection, directory);
+            copier.checkMarker();
+            hasMarker = true;
+            BackupMarker.writeEmptyObject(backup, new LoadCopy(collection, 0, PROBE_NAME).formatKey(), directory);
+            return copier;
+        } catch (IOException | IllegalArgumentException failure) {
+            IOUtils.closeWhileHandlingException(backup == null ? null : backup::close);
+            if (!isRequired && !hasMarker) {
+                return null;
+            }
+            throw new IOException(
+                    "Cannot copy the loaded rows to backup_location " + location + ": " + failure
+                            + ". Give this command the access that `backup` has, pass --backup-location if the path"
+                            + " differs here, or pass --no-backup-copy and take a backup afterwards",
+                    failure);
+        }
+    }
+
+    /** Copies a segment that {@code store} has, and verifies the copy. A failed call can be repeated. */
+    void copySegment(ObjectStore store, int partition, SegmentInfo segment) throws IOException {
+        Path scratchDirectory = Files.createTempDirectory(directory, "copy");
+        try {
+            checkMarker();
+            LoadCopy.writeDescriptor(backup, collection, partition, segment, scratchDirectory);
+            for (SegmentObject object : SegmentObject.listObjects(partition, List.of(segment))) {
+                ObjectStore.ContentVerifier verifier =
+                        (key, content) -> SegmentFiles.verifyContent(Path.of(key), content, object.file(), _ -> {});
+                backup.copyObject(store, object.getKey(), scratchDirectory, verifier);
+                backup.verifyObject(object.getKey(), verifier);
+            }
+            checkMarker();
+        } catch (IOException failure) {
+            // The cause can be a NoSuchFileException, after `backup --keep` has aborted the upload.
+            throw new IOException(
+                    "Cannot copy segment " + segment.getName() + " to backup_location: " + failure
+                            + ". To load without that copy, pass --no-backup-copy and take a backup afterwards",
+                    failure);
+        } finally {
+            IOUtils.rm(scratchDirectory);
+        }
+    }
+
+    /** The mount point of an unmounted volume would accept the objects. */
+    private void checkMarker() throws IOException {
+        if (!BackupMarker.listClusterIds(backup).contains(clusterId)) {
+            throw new IOException("It has no backup of cluster " + clusterId);
+        }
+    }
+
+    @Override
+    public void close() {
+        backup.close();
+    }
+}

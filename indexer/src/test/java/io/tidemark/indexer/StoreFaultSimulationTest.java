@@ -25,6 +25,7 @@ import io.tidemark.api.proto.EditManifests;
 import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.PartialRepair;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.SetPin;
@@ -458,17 +459,18 @@ class StoreFaultSimulationTest {
 
     @Test
     void aPartialRepairKeepsALoadWithAnIntactHistorySegment() throws IOException {
-        checkPartialRepairKeepsNewerLoad(false);
+        checkPartialRepairKeepsNewerLoad(2, false);
     }
 
-    @Test
-    @ExpectedFailure(bug = "lost_history_excludes_intact_collection", message = "the excluded collections")
-    void aPartialRepairKeepsALoadThatHasLostOnlyAHistorySegment() throws IOException {
-        checkPartialRepairKeepsNewerLoad(true);
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {2, 4, 8, 10})
+    void aPartialRepairKeepsALoadThatHasLostOnlyAHistorySegment(long seed) throws IOException {
+        checkPartialRepairKeepsNewerLoad(seed, true);
+        runSteps(STEP_COUNT / 4, this::runStep);
     }
 
-    private void checkPartialRepairKeepsNewerLoad(boolean losesHistory) throws IOException {
-        startCluster(2);
+    private void checkPartialRepairKeepsNewerLoad(long seed, boolean losesHistory) throws IOException {
+        startCluster(seed);
         Collection olderLoad = loadCollection();
         writeAndFlushEachCollection();
         mergeAllSegments(0);
@@ -476,6 +478,10 @@ class StoreFaultSimulationTest {
         Collection newerLoad = loadCollection();
         for (int index = 0; index < 30; index++) {
             writeRecord(newerLoad);
+            if (seed > 2) {
+                // The history segment then has rows that the replay writes again.
+                writeRecord();
+            }
         }
         commitEdit(indexer.flushPartition(0));
         List<SegmentInfo> ordinary =
@@ -489,10 +495,25 @@ class StoreFaultSimulationTest {
         removeSegments(losesHistory ? List.of(ordinary.getFirst(), history) : List.of(ordinary.getFirst()));
         repairAllDamage();
 
-        assertThat(controller.getManifest(0).hasPartialRepair()).isTrue();
-        assertThat(controller.getManifest(0).getPartialRepair().getExcludedCollectionIdsList())
-                .as("the excluded collections")
-                .containsExactly(olderLoad.getId());
+        PartialRepair repair = controller.getManifest(0).getPartialRepair();
+        assertThat(controller.listCollections(""))
+                .filteredOn(
+                        collection -> !PartialRepairs.hasSnapshot(repair, collection.getId(), history.getExpiresTs()))
+                .as("the collections whose current snapshot the substitutes lack")
+                .containsExactly(olderLoad);
+        assertThat(PartialRepairs.hasSnapshot(repair, newerLoad.getId(), history.getExpiresTs() - 1))
+                .isEqualTo(!losesHistory);
+
+        // One flush resolves the patches of the newer load, and those of the collections that only the substitutes
+        // have.
+        for (int round = 0; round < 4; round++) {
+            controller.listCollections("").stream()
+                    .filter(other -> !other.equals(olderLoad))
+                    .forEach(this::writeRecord);
+        }
+        long writtenTs = log.getLatestTs();
+        commitEdit(indexer.flushPartition(0));
+        assertThat(controller.getManifest(0).getFlushedTs()).isGreaterThanOrEqualTo(writtenTs);
     }
 
     private void writeAndFlushEachCollection() throws IOException {

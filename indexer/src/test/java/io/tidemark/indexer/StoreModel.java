@@ -34,8 +34,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 
 /** Compares segment files with the result of applying every acknowledged write in order. */
 final class StoreModel {
@@ -62,15 +62,16 @@ final class StoreModel {
 
     /** Checks each distinct snapshot from the GC horizon through the manifest's {@code flushed_ts}. */
     void verifySnapshots(PartitionManifest manifest) throws IOException {
-        verifySnapshots(manifest, _ -> true);
+        verifySnapshots(manifest, (_, _) -> true);
         for (PartialRepair repair : PartialRepairs.listRepairs(manifest)) {
             verifySnapshots(
                     PartialRepairs.applySubstitutes(manifest, repair),
-                    id -> !repair.getExcludedCollectionIdsList().contains(id));
+                    (id, ts) -> PartialRepairs.hasSnapshot(repair, id, ts));
         }
     }
 
-    private void verifySnapshots(PartitionManifest manifest, LongPredicate isCollectionSelected) throws IOException {
+    private void verifySnapshots(PartitionManifest manifest, BiPredicate<Long, Long> isSnapshotSelected)
+            throws IOException {
         List<Row> rows = new ArrayList<>();
         for (SegmentInfo segment : manifest.getSegmentsList()) {
             rows.addAll(readRows(segment));
@@ -80,21 +81,19 @@ final class StoreModel {
         long oldestTs = Math.min(view.getGcHorizonTs(), manifest.getFlushedTs());
         try (PartitionIndex index = createIndex()) {
             index.installManifest(manifest);
-            for (Collection collection :
-                    Iterables.filter(view.listCollections(""), live -> isCollectionSelected.test(live.getId()))) {
+            for (Collection collection : view.listCollections("")) {
                 // A loaded collection has no record, and no snapshot, below its loaded_ts.
-                index.applyMutations(List.of(), collection.getLoadedTs());
-                verifySnapshot(
-                        index,
-                        manifest.getPartition(),
-                        collection.getId(),
-                        Math.max(oldestTs, collection.getLoadedTs()));
+                long snapshotTs = Math.max(oldestTs, collection.getLoadedTs());
+                if (isSnapshotSelected.test(collection.getId(), snapshotTs)) {
+                    index.applyMutations(List.of(), collection.getLoadedTs());
+                    verifySnapshot(index, manifest.getPartition(), collection.getId(), snapshotTs);
+                }
             }
             for (Change change : log.changes) {
                 long collectionId = change.record().getCollectionId();
                 if (change.commitTs() > oldestTs
                         && change.commitTs() <= manifest.getFlushedTs()
-                        && isCollectionSelected.test(collectionId)
+                        && isSnapshotSelected.test(collectionId, change.commitTs())
                         && !view.isCollectionDropped(collectionId)) {
                     verifySnapshot(index, manifest.getPartition(), collectionId, change.commitTs());
                 }

@@ -102,6 +102,16 @@ class LostSegmentTest extends ReaderFixture {
         assertThat(readCountFailure(reader, FakeCluster.COLLECTION_ID + 1, 30_000))
                 .contains("lacks the damaged segment");
 
+        // The collection has lost only a history segment.
+        manifest.getPartialRepairBuilder()
+                .addExcludedCollectionIds(FakeCluster.COLLECTION_ID)
+                .addLostHistoryBuilder()
+                .addCollectionIds(FakeCluster.COLLECTION_ID)
+                .setBeforeTs(snapshotTs);
+        cluster.controller.setManifest(manifest);
+        AWAIT.untilAsserted(() -> verifyRefusal(reader, snapshotTs - 1));
+        AWAIT.untilAsserted(() -> verifyKeywordLane(reader, snapshotTs));
+
         Files.move(directory.resolve("backup"), object);
         cluster.controller.setManifest(manifest.clearDamage().clearPartialRepair());
         AWAIT.until(() ->

@@ -1,6 +1,7 @@
 package io.tidemark.api.cluster;
 
 import com.google.common.collect.Lists;
+import io.tidemark.api.proto.LostSnapshots;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartialRepair;
 import io.tidemark.api.proto.PartitionManifest;
@@ -8,6 +9,7 @@ import io.tidemark.api.proto.SegmentInfo;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -52,6 +54,43 @@ public final class PartialRepairs {
 
     public static boolean isExcluded(PartitionManifest manifest, long collectionId) {
         return manifest.getPartialRepair().getExcludedCollectionIdsList().contains(collectionId);
+    }
+
+    /** Returns true if the substitutes serve this snapshot of the collection, which may be an excluded one. */
+    public static boolean hasSnapshot(PartialRepair repair, long collectionId, long snapshotTs) {
+        if (!repair.getExcludedCollectionIdsList().contains(collectionId)) {
+            return true;
+        }
+        List<LostSnapshots> ranges = repair.getLostHistoryList().stream()
+                .filter(range -> range.getCollectionIdsList().contains(collectionId))
+                .toList();
+        return !ranges.isEmpty()
+                && ranges.stream()
+                        .noneMatch(range -> range.getAfterTs() < snapshotTs && snapshotTs < range.getBeforeTs());
+    }
+
+    /**
+     * Returns the repair whose substitutes a recovery of the collection reads: the newest that is valid for it. A superseded one is not
+     * repaired, so it counts only where the collection's own segment is damaged.
+     */
+    public static Optional<PartialRepair> selectRecoveryRepair(PartitionManifest manifest, long collectionId) {
+        return listRepairs(manifest).stream()
+                .filter(repair -> !repair.getExcludedCollectionIdsList().contains(collectionId))
+                .filter(repair -> !isExcluded(manifest, collectionId)
+                        || DamagedSegment.listSegments(manifest).stream()
+                                .anyMatch(segment -> !segment.isHistory()
+                                        && repair.getReplacedSegmentsList()
+                                                .contains(segment.info().getName())
+                                        && SegmentCollections.containsId(segment.info(), collectionId)))
+                .findFirst();
+    }
+
+    /** Returns the segments that a recovery of the collection reads. */
+    public static List<SegmentInfo> listRecoverySegments(PartitionManifest manifest, long collectionId) {
+        return selectRecoveryRepair(manifest, collectionId)
+                .map(repair -> applySubstitutes(manifest, repair))
+                .orElse(manifest)
+                .getSegmentsList();
     }
 
     public static boolean isReplaced(PartitionManifest manifest, String segmentName) {
@@ -120,6 +159,7 @@ public final class PartialRepairs {
                 .addAllReplacedSegments(edit.getRemovedSegmentsList())
                 .addAllSubstitutes(edit.getAddedSegmentsList())
                 .addAllExcludedCollectionIds(edit.getExcludedCollectionIdsList())
+                .addAllLostHistory(edit.getLostHistoryList())
                 .build();
         return setRepairs(
                 manifest,

@@ -123,8 +123,12 @@ public final class Recovery implements Closeable {
                 // The collections that a partial repair excludes read other segments.
                 PartitionManifest manifest = checkpoint.getManifests(partition);
                 for (List<CollectionRecovery> part : group.stream()
-                        .collect(Collectors.partitioningBy(recovery -> PartialRepairs.isExcluded(
-                                manifest, recovery.getPoint().collection().getId())))
+                        .collect(Collectors.groupingBy(
+                                recovery -> PartialRepairs.selectRecoveryRepair(
+                                        manifest,
+                                        recovery.getPoint().collection().getId()),
+                                LinkedHashMap::new,
+                                Collectors.toList()))
                         .values()) {
                     copyPartition(partition, part);
                 }

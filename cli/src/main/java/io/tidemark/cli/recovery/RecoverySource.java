@@ -249,11 +249,7 @@ final class RecoverySource {
             return false;
         }
         PartitionManifest manifest = getCheckpoint().getManifests(partition);
-        if (collections.stream()
-                        .map(collection -> PartialRepairs.isExcluded(manifest, collection.getId()))
-                        .distinct()
-                        .count()
-                > 1) {
+        if (!StoredPartition.haveOneRepair(manifest, collections)) {
             // The collections were grouped by an earlier checkpoint, and would all be read without the substitutes.
             throw new IOException("The cluster has repaired some collections of partition " + partition
                     + " during the run; check GET /v1/admin/losses, and repeat the command for the others");
@@ -270,9 +266,8 @@ final class RecoverySource {
         }
         Optional<StoredCheckpoint> newer = StoredCheckpoint.findNewest(store, newerKeys, _ -> true)
                 .filter(newest -> collections.stream()
-                        .anyMatch(collection -> !PartialRepairs.selectManifest(
+                        .anyMatch(collection -> !PartialRepairs.listRecoverySegments(
                                         newest.content().getManifests(partition), collection.getId())
-                                .getSegmentsList()
                                 .containsAll(damagedSegments)));
         checkpoint = newer.orElse(checkpoint);
         return newer.isPresent();

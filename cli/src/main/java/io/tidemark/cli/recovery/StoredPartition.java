@@ -67,13 +67,24 @@ final class StoredPartition implements Closeable {
         liveCollectionIds =
                 checkpoint.getCollectionsList().stream().map(Collection::getId).collect(Collectors.toSet());
         PartitionManifest manifest = checkpoint.getManifests(partition);
-        boolean hasExcluded =
-                collections.stream().anyMatch(collection -> PartialRepairs.isExcluded(manifest, collection.getId()));
-        segments = (hasExcluded ? manifest : PartialRepairs.applySubstitutes(manifest))
-                .getSegmentsList().stream()
+        // The manifest's own segments are valid for every collection.
+        segments = (haveOneRepair(manifest, collections)
+                        ? PartialRepairs.listRecoverySegments(
+                                manifest, collections.getFirst().getId())
+                        : manifest.getSegmentsList())
+                .stream()
                         .filter(segment -> collections.stream().anyMatch(describeLoss(segment)::mayHaveCollection))
                         .sorted(Comparator.comparingLong(SegmentInfo::getThroughTs))
                         .toList();
+    }
+
+    /** Returns true if a recovery of each of {@code collections} reads the same substitutes, or none. */
+    static boolean haveOneRepair(PartitionManifest manifest, List<Collection> collections) {
+        return collections.stream()
+                        .map(collection -> PartialRepairs.selectRecoveryRepair(manifest, collection.getId()))
+                        .distinct()
+                        .count()
+                == 1;
     }
 
     /** Downloads and verifies the segments that have one of {@code collections}. */
@@ -115,12 +126,12 @@ final class StoredPartition implements Closeable {
     /** Returns the keys of the objects that a recovery of {@code point} reads. */
     static Stream<String> streamNeededKeys(Checkpoint checkpoint, RecoveryPoint point) {
         return point.tsByPartition().entrySet().stream()
-                .flatMap(entry -> PartialRepairs.selectManifest(
-                                checkpoint.getManifests(entry.getKey()),
-                                point.collection().getId())
-                        .getSegmentsList()
-                        .stream()
-                        .filter(segment -> isNeeded(segment, point.collection(), entry.getValue())))
+                .flatMap(
+                        entry -> PartialRepairs.listRecoverySegments(
+                                        checkpoint.getManifests(entry.getKey()),
+                                        point.collection().getId())
+                                .stream()
+                                .filter(segment -> isNeeded(segment, point.collection(), entry.getValue())))
                 .flatMap(StoredPartition::streamObjects)
                 .map(SegmentObject::getKey);
     }

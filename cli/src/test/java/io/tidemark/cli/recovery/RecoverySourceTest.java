@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentFile;
+import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
@@ -100,6 +103,48 @@ class RecoverySourceTest {
             assertThatThrownBy(() -> sourceOfBoth.loadPartition(0, collections).close())
                     .hasMessageContaining("repeat the command");
         }
+    }
+
+    /** The substitute a1-p0-3 has the only copy of the writes that followed the load of {@code large}. */
+    @Test
+    void readsTheSubstitutesOfASupersededPartialRepair(@TempDir Path directory) throws Exception {
+        Checkpoint.Builder checkpoint = Checkpoint.newBuilder().setFormatVersion(Checkpoints.FORMAT_VERSION);
+        checkpoint.addCollectionsBuilder().setId(1).setName("large").setPartitionCount(1);
+        checkpoint.addCollectionsBuilder().setId(2).setName("small").setPartitionCount(1);
+        PartitionManifest.Builder manifest = checkpoint
+                .addManifestsBuilder()
+                .addSegments(createSegment(1, List.of(1L)))
+                .addSegments(createSegment(2, List.of(1L, 2L)));
+        manifest.addDamageBuilder().setSegmentName("a1-p0-1");
+        manifest.addDamageBuilder().setSegmentName("a1-p0-2");
+        manifest.getPartialRepairBuilder()
+                .addAllReplacedSegments(List.of("a1-p0-1", "a1-p0-2"))
+                .addAllExcludedCollectionIds(List.of(1L, 2L))
+                .addSupersededBuilder()
+                .addReplacedSegments("a1-p0-2")
+                .addSubstitutes(createSegment(3, List.of(1L)))
+                .addExcludedCollectionIds(2);
+        RecoveryOptions options = new RecoveryOptions();
+        options.temporaryDirectory = directory;
+        try (ObjectStore store = ObjectStore.open(directory.resolve("store").toString())) {
+            Checkpoints.writeCheckpoint(store, 50, checkpoint.build(), directory);
+            RecoverySource source = new RecoverySource(store, options, _ -> {});
+
+            // The store has no object, so these are the keys that were requested.
+            try (StoredPartition large = source.loadPartition(0, List.of(checkpoint.getCollections(0)));
+                    StoredPartition small = source.loadPartition(0, List.of(checkpoint.getCollections(1)))) {
+                assertThat(large.getDamagedKeys()).containsExactlyInAnyOrder("a1-p0-1.rows", "a1-p0-3.rows");
+                assertThat(small.getDamagedKeys()).containsExactly("a1-p0-2.rows");
+            }
+        }
+    }
+
+    private static SegmentInfo createSegment(int sequence, List<Long> collectionIds) {
+        return SegmentInfo.newBuilder()
+                .setName("a1-p0-" + sequence)
+                .addAllCollectionIds(collectionIds)
+                .addFiles(SegmentFile.newBuilder().setExtension("rows"))
+                .build();
     }
 
     /** While damage is recorded, a store keeps earlier checkpoints without the replaced objects of intact partitions. */

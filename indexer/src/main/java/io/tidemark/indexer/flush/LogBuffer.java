@@ -91,7 +91,8 @@ public final class LogBuffer implements LogClient.LogConsumer {
                             && hasConditionalMutations(retention
                                     .isCollectionDropped()
                                     .negate()
-                                    .and(id -> PartialRepairs.isExcluded(manifest, id)))
+                                    .and(id -> !PartialRepairs.hasSnapshot(
+                                            manifest.getPartialRepair(), id, Long.MAX_VALUE)))
                     ? manifest
                     : PartialRepairs.applySubstitutes(manifest);
         }

@@ -70,7 +70,8 @@ final class LogReplay {
         }
         List<SegmentInfo> copied = new ArrayList<>();
         for (SegmentInfo input : listReplacedSegments()) {
-            if (SegmentCollections.streamIds(input).anyMatch(loads.copiedIds()::contains)) {
+            if (SegmentCollections.streamIds(input).anyMatch(loads.copiedIds()::contains)
+                    && !loads.lostHistory().contains(input)) {
                 (input.getExpiresTs() == 0 ? copied : history)
                         .addAll(loadCollections(input, loads.copiedIds()::contains));
             }
@@ -84,7 +85,7 @@ final class LogReplay {
         List<SegmentInfo> added = new ArrayList<>();
         added.addAll(workspace.mergeSegments(new MergePolicy.Merge(parts, sharedPrefix.isEmpty())));
         added.addAll(workspace.mergeSegments(new MergePolicy.Merge(history, true)));
-        return new Replacement(listReplacedSegments(), workspace.uploadSegments(added), loads.excludedIds());
+        return new Replacement(listReplacedSegments(), workspace.uploadSegments(added), loads);
     }
 
     /** Returns at most one local segment, of the same kind and range, without the live collections that are not selected. */

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -305,7 +306,7 @@ final class SegmentRepair {
             nextExcludedCount = Math.min(nextExcludedCount, loads.excludedIds().size());
             return null;
         }
-        if (!isPermitted(new Replacement(replay.listReplacedSegments(), List.of(), loads.excludedIds()))) {
+        if (!isPermitted(new Replacement(replay.listReplacedSegments(), List.of(), loads))) {
             return null;
         }
         try {
@@ -331,9 +332,18 @@ final class SegmentRepair {
 
     private MissingLoads resolveMissingLoads(PartitionManifest base, List<Long> omittedIds, LogReplay replay)
             throws IOException {
-        MissingLoads loads = new MissingLoads(new ArrayList<>(), new TreeSet<>(), new TreeSet<>());
-        Consumer<Long> addUnloadedId = id ->
-                (hasIntactRows(id, replay.listReplacedSegments()) ? loads.copiedIds() : loads.excludedIds()).add(id);
+        MissingLoads loads =
+                new MissingLoads(new ArrayList<>(), new TreeSet<>(), new TreeSet<>(), new LinkedHashSet<>());
+        Consumer<Long> addUnloadedId = id -> {
+            List<SegmentInfo> lost = listSegmentsWithLostRows(id, replay.listReplacedSegments());
+            if (!lost.isEmpty()) {
+                loads.excludedIds().add(id);
+            }
+            if (MergePolicy.listOrdinarySegments(lost).isEmpty()) {
+                loads.copiedIds().add(id);
+                loads.lostHistory().addAll(lost);
+            }
+        };
         omittedIds.stream().filter(id -> !view.isCollectionDropped(id)).forEach(addUnloadedId);
         for (Collection collection : listMissingLoads(base)) {
             if (omittedIds.contains(collection.getId())) {
@@ -345,7 +355,9 @@ final class SegmentRepair {
             }
             Optional<SegmentInfo> intact = streamSegments(manifest, collection)
                     .filter(segment -> segment.getLoadTs() != 0 && !segment.equals(target.info()))
-                    .filter(segment -> !mayExclude || hasIntactRows(collection.getId(), List.of(segment)))
+                    .filter(segment -> !mayExclude
+                            || listSegmentsWithLostRows(collection.getId(), List.of(segment))
+                                    .isEmpty())
                     .findAny();
             List<SegmentInfo> loaded =
                     intact.isPresent() ? List.of(intact.get()) : rebuildLoad(collection, replay.getSharedThroughTs());
@@ -358,13 +370,15 @@ final class SegmentRepair {
         return loads;
     }
 
-    /** Returns true if those of {@code segments} that have the collection have their rows and text files. */
-    private boolean hasIntactRows(long collectionId, List<SegmentInfo> segments) {
+    /** Returns those of {@code segments} that have the collection, and a damaged rows or text file. */
+    private List<SegmentInfo> listSegmentsWithLostRows(long collectionId, List<SegmentInfo> segments) {
         return DamagedSegment.listSegments(manifest).stream()
                 .filter(damaged -> segments.contains(damaged.info())
                         && SegmentCollections.containsId(damaged.info(), collectionId))
-                .noneMatch(damaged -> damaged.isFileDamaged(SegmentObject.ROWS_EXTENSION)
-                        || damaged.isFileDamaged(StoredTextComponent.INSTANCE.getFileExtension()));
+                .filter(damaged -> damaged.isFileDamaged(SegmentObject.ROWS_EXTENSION)
+                        || damaged.isFileDamaged(StoredTextComponent.INSTANCE.getFileExtension()))
+                .map(DamagedSegment::info)
+                .toList();
     }
 
     /** Throws {@code failure} unless it shows that an object or a record is gone. */

@@ -136,7 +136,7 @@ final class Replica {
         }
         for (DamagedSegment omitted : omittedSegments) {
             boolean isNeeded = isSubstituted(omitted)
-                    ? partialRepair.getExcludedCollectionIdsList().contains(collectionId)
+                    ? !PartialRepairs.hasSnapshot(partialRepair, collectionId, snapshotTs)
                     : omitted.affectsSnapshot(snapshotTs) && omitted.mayHaveCollection(view, collectionId);
             if (isNeeded) {
                 throw new TidemarkException(

@@ -1,17 +1,27 @@
 # A late, void batch could bring purged text back into the log
 
-**Found by** reading the code, for the lead that a fenced step of a reindex repeats its void records. That repetition [had been fixed](reindex-repeats-large-round.md), and a broker
+**Found by** reading the code, for the lead that a fenced step of a reindex repeats its void records (`late_void_batch_enters_log_after_purge`). That repetition [had been fixed](reindex-repeats-large-round.md), and a broker
 builds no batch from a record whose collection has been fenced or dropped. A module test showed what was left.
 
-**Cause.** A shard's leader stored any batch, however late. A broker that was paused or cut off with a batch, of a reindex or of a client, could deliver it after the
-document had been deleted and purged. The records were void, but their text stayed in the log files until the next erasure.
+**Cause.** A purge erased each shard through the index that was sequenced at its start. A batch that was in transit then, from a paused broker or to a paused log node, was stored above that index.
+Its records were void, but their text stayed in the log files until the next erasure.
 
-**Fix.** The leader answers a batch past its commit deadline like a probe. It could commit in no later cut, and the reply proves its absence to the broker.
+**First fix.** The leader answers a batch past its commit deadline like a probe. That left batches within their deadline of 4 to 30 s, and leaders that receive no cuts.
 
-**Cost.** None was found.
+**Fix.** A complete purge has erased every batch that was built before it, and no leader can store another.
 
-**What remains.** A batch that is in transit when a purge starts can be stored until its deadline: 4 s after it was built, or up to 30 s if it is large or repeated. A leader that is cut off from the
-controller does not see a deadline pass. The next erasure removes such a batch. I rejected refusing each batch with a record of a fenced or dropped collection: at every drop under load,
-the other records of that batch would wait for its revocation or its deadline.
+- Each batch has `built_ts`, and a shard reports the lowest. A cut with a batch from before a pending purge raises that purge's index for the shard.
+- When the purge is due, the leader appends an entry with its timestamp as a floor, and refuses lower batches. The check and that entry share one thread, and a new leader has applied all earlier floors.
+- The purge waits until every member has applied the floor and a cut has sequenced it. By then, no uncommitted batch from before it is left on any member.
 
-**Test.** `ShardMemberTest.aBatchPastItsDeadlineIsAnsweredLikeAProbe`. `aBatchOfADroppedCollectionIsNotStoredWithinItsCommitWindow` is expected to fail.
+| Rejected | Why |
+|---|---|
+| Refuse each batch with a record of a dropped collection | At every drop under load, the other records of that batch would wait for its revocation. It also misses deleted documents. |
+| Take the indexes 30 s after the start | A leader without cuts does not see deadlines pass, and a pin of those 30 s would block the purge. |
+| Set the floor at the start | Each purge would delay the writes that are in transit. |
+
+**Cost.** One small entry in each shard for each purge, 16 bytes of heap for each retained entry, and new fields in batches, snapshots, reports and heartbeats. A late batch can cause a second padding, and its
+`log_retention` counts from its own flush. With a `snapshot_retention` below 30 s, the floor can refuse a slow batch within its deadline; its broker then sends the records again.
+
+**Tests.** `ErasuresTest.purgeExtendsToABatchThatWasInTransitAtItsStart` and `purgeWaitsUntilNoBatchFromBeforeItCanEnterTheLog`, and in `ShardMemberTest`, `aBatchFromBeforeADuePurgeIsNotStoredWithinItsCommitWindow`
+and `aLeaderThatReceivesNoCutsTakesTheFloorFromTheLog`. They replace an expected failure that required the first rejected option, and had no purge.

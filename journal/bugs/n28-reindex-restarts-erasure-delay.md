@@ -10,8 +10,19 @@ of those copies is published or dropped. I rejected restarting the erasure, as a
 
 **Cost.** One more erasure of all partitions for each reindex during which one begins. The controller's state has two new fields.
 
-**What remains.** The command's pin keeps what any collection deletes while it runs. That is the exception of P9 for pins, and the status names the pin once an erasure is overdue.
-The load needs its snapshot and all later changes until it ends, and [the log cannot keep the changes of one collection alone](k57-other-writes-end-pinned-feed.md).
-The only alternative is to abort each reindex that takes over half of `max_erasure_delay`, which would make a large collection impossible to reindex.
+**A long run.** The command's pin keeps what any collection deletes while it runs, so a run of over about 12 hours missed the default delay. The command now has `--timeout`, after which it drops its copy and releases the pin.
+The default is the interval of the scheduled erasures, which the status now shows. A delete waits that long for an erasure in any case, so a pin that ends by then takes no time from the rewrites.
 
-**Test.** `ErasuresTest.anErasureDuringAReindexIsRepeatedAtItsEndAndConfirmsNoLaterDelete`. `aReindexDoesNotDelayThePurgeOfAnotherCollection` is expected to fail.
+That costs availability: a larger collection needs a higher `max_erasure_delay` or an explicit `--timeout`. The command prints the limit when it starts. The default is at least an hour, because
+the minimum delay would otherwise allow a run of only 35 s.
+
+**What remains.** A purge of any collection waits for a running reindex. A `max_erasure_delay` below about 2 h 15 min can still be missed, under the exception of P9 for pins.
+
+| Way to release the pin earlier | Why it was not built |
+|---|---|
+| Read each page at a newer snapshot, and remember the changed ids | The catch-up would tolerate it, but a repair rebuilds the loaded rows as the source's snapshot at `created_ts`. They could no longer be repaired. |
+| A GC horizon for each collection | The pin also holds the changes, and [the log cannot keep those of one collection alone](k57-other-writes-end-pinned-feed.md). No purge could be confirmed. |
+| Let a purge abort the reindex | Frequent purges would prevent every long one. |
+
+**Tests.** `ErasuresTest.anErasureDuringAReindexIsRepeatedAtItsEndAndConfirmsNoLaterDelete` and `aReindexThatEndsWithinTheErasureIntervalMakesNoErasureOverdue`, `ReindexCommandTest`, and
+`ReindexTest.theTimeoutEndsTheCommandAndItsPinAndKeepsTheCollection`. `ErasuresTest.aReindexDoesNotDelayThePurgeOfAnotherCollection` is expected to fail.

@@ -1,11 +1,13 @@
 package io.tidemark.cli;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.cli.bulk.BulkLoader;
 import io.tidemark.cli.bulk.LoadRequest;
 import io.tidemark.cli.bulk.LoaderOptions;
 import io.tidemark.cli.bulk.ReindexInput;
+import io.tidemark.cli.bulk.TaskPool;
 import io.tidemark.cli.exporter.RenewedPin;
 import io.tidemark.client.Analyzer;
 import io.tidemark.client.BrokerOptions;
@@ -14,9 +16,14 @@ import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,6 +31,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
 
 /** {@code tidemark reindex}. */
 @Command(
@@ -32,6 +40,9 @@ import picocli.CommandLine.Spec;
         sortOptions = false)
 public final class ReindexCommand implements Callable<Integer> {
     private static final Duration PIN_TTL = Duration.ofMinutes(2);
+
+    /** With a shorter {@code erasure_interval_ms}, a default of that length would fail ordinary runs. */
+    private static final Duration MIN_DEFAULT_TIMEOUT = Duration.ofHours(1);
 
     @Spec
     private CommandSpec spec = CommandSpec.create();
@@ -52,6 +63,15 @@ public final class ReindexCommand implements Callable<Integer> {
                     "The new analyzer: multilingual, multilingual_english, standard or english. Default: the latest revision of the current one.")
     private @Nullable Analyzer analyzer;
 
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            converter = BackupCommand.DurationConverter.class,
+            description =
+                    "Ends the command, which delays all erasure while it runs. Default: the longest run that keeps"
+                            + " max_erasure_delay, and at least 1h.")
+    private @Nullable Duration timeout;
+
     @Mixin
     private LoaderOptions loaderOptions = new LoaderOptions();
 
@@ -62,23 +82,27 @@ public final class ReindexCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Stopwatch stopwatch = Stopwatch.createStarted();
         CollectionInfo original;
+        JsonNode status;
         try (TidemarkClient client = brokers.createInteractiveClient()) {
             original = client.getCollection(collection);
-            checkPartitionCount(
-                    client.getStatusJson().required("partition_count").intValue());
+            status = client.getStatusJson();
         }
+        checkPartitionCount(status.required("partition_count").intValue());
+        Duration effectiveTimeout = Objects.requireNonNullElse(timeout, computeDefaultTimeout(status));
         CollectionSettings settings = original.toSettings()
                 .withPartitions(Objects.requireNonNullElse(partitionCount, original.partitions()))
                 .withAnalyzer(Objects.requireNonNullElse(analyzer, original.analyzer()));
         Consumer<String> messages = spec.commandLine().getErr()::println;
+        messages.accept("The reindex must finish within --timeout of " + effectiveTimeout.toSeconds() + " s");
         try (TidemarkClient client = brokers.createClient(BulkLoader.CLIENT_OPTIONS);
                 BulkLoader loader = loaderOptions.createLoader(client, messages);
                 RenewedPin _ = RenewedPin.createHoldingChanges(client, PIN_TTL, messages)) {
             // Only the switch may drop the original.
             LoadRequest request =
                     LoadRequest.forOneWorker(collection, settings, /* replaces= */ false, original.origin());
-            Collection published = loader.runLoad(request, new ReindexInput(client, collection, original, messages))
-                    .getCollection();
+            ReindexInput input = new ReindexInput(client, collection, original, messages);
+            Collection published =
+                    runWithTimeout(() -> loader.runLoad(request, input).getCollection(), effectiveTimeout);
             spec.commandLine()
                     .getOut()
                     .printf(
@@ -90,6 +114,27 @@ public final class ReindexCommand implements Callable<Integer> {
                             published.getPublishedTs());
         }
         return 0;
+    }
+
+    static Duration computeDefaultTimeout(JsonNode status) {
+        return Comparators.max(
+                MIN_DEFAULT_TIMEOUT,
+                Duration.ofMillis(status.required("erasure_interval_ms").longValue()));
+    }
+
+    /** The interrupted load drops its copy before this method returns, and reports a switch that had begun. */
+    private static Collection runWithTimeout(Callable<Collection> load, Duration timeout)
+            throws IOException, InterruptedException {
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<Collection> result = executor.invokeAll(List.of(load), timeout.toMillis(), TimeUnit.MILLISECONDS)
+                    .getFirst();
+            if (result.isCancelled()) {
+                throw new IOException("The reindex did not finish within --timeout of " + timeout.toSeconds()
+                        + " s. Nothing that is deleted during it is erased before its end, so raise max_erasure_delay, or"
+                        + " pass a longer --timeout to accept a later erasure");
+            }
+            return TaskPool.awaitResult(result);
+        }
     }
 
     private void checkPartitionCount(int clusterPartitionCount) {

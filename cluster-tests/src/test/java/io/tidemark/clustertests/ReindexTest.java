@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.tidemark.api.proto.LoadStatus;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
@@ -23,6 +24,7 @@ import io.tidemark.client.Document;
 import io.tidemark.client.Filter;
 import io.tidemark.client.Hit;
 import io.tidemark.client.Patch;
+import io.tidemark.client.Pin;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.SearchResponse;
 import io.tidemark.client.StoredDocument;
@@ -179,6 +181,22 @@ class ReindexTest {
             assertThat(client.search("paged", SEARCH.withMinTs(commitTs)).hits())
                     .isEqualTo(page.hits());
         }
+    }
+
+    @Test
+    void theTimeoutEndsTheCommandAndItsPinAndKeepsTheCollection() {
+        client.createCollection("slow", 1);
+        RandomWriter writer = new RandomWriter(client, "slow", 200);
+        var _ = writer.writeOperations(200);
+        List<Pin> earlierPins = client.listPins();
+
+        CommandResult result = runCommand("reindex", "--collection=slow", "--partitions=2", "--timeout=50ms");
+
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.errors()).contains("did not finish within --timeout");
+        assertThat(client.listPins()).extracting(Pin::pinId).isSubsetOf(Lists.transform(earlierPins, Pin::pinId));
+        assertThat(client.getCollection("slow").partitions()).isOne();
+        assertExpectedContent(writer, "slow");
     }
 
     @Test

@@ -73,6 +73,7 @@ public final class StatusResponse implements JsonBody {
                 "gc_horizon_ts", Epochs.findUnskippedTs(view.getEpochHistory(), view.getGcHorizonTs()));
         json.writeNumberProperty("resumed_ts", Epochs.findLastSkipEndTs(view.getEpochHistory()));
         json.writeNumberProperty("erased_through_ts", status.getErasedThroughTs());
+        json.writeNumberProperty("erasure_interval_ms", status.getErasureIntervalMs());
         Responses.writeBlockers(json, "overdue_erasure_blockers", status.getOverdueErasure());
         json.writeNumberProperty("last_backup_ts", status.getLastBackupTs());
         json.writeNumberProperty("manifest_version", status.getManifestVersion());

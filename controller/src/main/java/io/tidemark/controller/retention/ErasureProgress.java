@@ -114,6 +114,7 @@ public final class ErasureProgress {
     public ClusterStatus buildStatus() {
         ClusterStatus.Builder status = ClusterStatus.newBuilder()
                 .setErasedThroughTs(erasures.getErasedThroughTs())
+                .setErasureIntervalMs(computeScheduleInterval().toMillis())
                 .addAllCacheNodes(Stream.concat(
                                 erasures.listCacheNodes(blockers.topology()).stream(),
                                 blockers.knownNodes().streamAbsentCacheNodes(blockers.nodes(), blockers.topology()))

@@ -358,6 +358,44 @@ class ErasuresTest {
         assertThat(getStatus().getErasedThroughTs()).isEqualTo(pinnedTs);
     }
 
+    /** The interval is the default timeout of `tidemark reindex`. The runs start at several phases of the schedule. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 360, 705, 720})
+    void aReindexThatEndsWithinTheErasureIntervalMakesNoErasureOverdue(int startMinutes) {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        runWithoutOverdueErasure(Duration.ofMinutes(startMinutes), () -> {});
+        Duration interval = Duration.ofMillis(getStatus().getErasureIntervalMs());
+        assertThat(interval).isGreaterThan(Duration.ofHours(11));
+        long pinnedTs = state.getLatestTs();
+        var _ = beginReindex();
+
+        runWithoutOverdueErasure(interval, () -> {
+            executeCommand(ControllerFixtures.setPin(
+                    "reindex", pinnedTs, Duration.ofMinutes(30).toMillis()));
+            Command.Builder renewal = Command.newBuilder();
+            renewal.getRenewCollectionBuilder()
+                    .setName("first~0123456789abcdef")
+                    .setTtlMs(Duration.ofMinutes(30).toMillis());
+            assertThat(executeCommand(renewal.build()).hasFailure()).isFalse();
+        });
+        var _ = endReindex(false);
+        executeCommand(ControllerFixtures.setPin("reindex", pinnedTs, 0));
+        runWithoutOverdueErasure(Duration.ofHours(13), () -> {});
+
+        assertThat(getStatus().getErasedThroughTs()).isGreaterThan(pinnedTs);
+    }
+
+    private void runWithoutOverdueErasure(Duration duration, Runnable stepAction) {
+        int stepCount = (int) Math.ceilDiv(duration.toMinutes(), 10);
+        for (int step = 0; step < stepCount; step++) {
+            stepAction.run();
+            advanceClock(duration.dividedBy(stepCount));
+            flushPartitions();
+            advanceClock(Duration.ZERO);
+            assertThat(getStatus().hasOverdueErasure()).isFalse();
+        }
+    }
+
     @Test
     @ExpectedFailure(bug = "n28_reindex_restarts_erasure_delay", message = "the blockers of another collection's purge")
     void aReindexDoesNotDelayThePurgeOfAnotherCollection() {

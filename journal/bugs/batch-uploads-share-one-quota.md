@@ -9,12 +9,6 @@ That share is separate from the collection's own, so a batch with several collec
 
 **Test.** `StalledClientTest.batchUploadsLeaveMemoryForAnotherCollectionsBatch`.
 
-**Open.** The broker cannot know the later requests of a batch before it has read them. A batch that mixes collections therefore waits with the uploads of its first one.
-`BatchUploadTest.uploadsLeaveMemoryForTheLaterCollectionOfABatch` is expected to fail: the whole batch gets `overloaded`, and the same requests in the other order do not.
-It is known as `n50_mixed_batch_waits_for_first_collection`. I examined two fixes and built neither:
-
-- Charging the request in which the first few KiB end passes that test and the script. It still refuses a small request that follows a large one of a busy collection, so it removes no cause.
-- A real fix reserves each request as it arrives, and reads past the refused ones. `RequestBody` buffers up to 256 KiB for a reader that has reserved them, so skipping a
-  refused body would hold that much for each connection without a reservation. The pipe needs an unbuffered skip first, and each collection of a batch its own upload reservation.
+A batch that mixed collections still waited with the uploads of its first one, [until such uploads went to files](n50-mixed-batch-waits-for-first-collection.md).
 
 **Cost.** A batch gets `100 Continue` before its memory is reserved.

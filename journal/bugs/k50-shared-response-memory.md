@@ -23,7 +23,7 @@ can then wait while another collection holds its share and the overflow: `Memory
 Such a broker also has one permit, so a read of a large document waits for one large response of each other collection. Two collections together can hold both
 overflows of a larger one, and long queries of several collections wait for each other, as P11 states.
 
-**A slow download** (`n51_slow_download_refuses_large_response`) is such a case, and stays open. These figures are from the code, for 448 MiB of heap; neither option was built.
+**A slow download** (`n51_slow_download_refuses_large_response`) was such a case, [and now uses a file](n51-slow-download-refuses-large-response.md). These figures are from the code, for 448 MiB of heap; neither option was built.
 A get of 50 MB reserves 103 MiB, above the 93 MiB that one request may hold of the capacity, so it keeps the only overflow until its last byte is sent.
 
 - Releasing each document once it is sent frees the overflow only after 5 MiB or more, and the other request waits at most 5 s. The outcome would depend on the client's speed.

@@ -181,6 +181,7 @@ public final class Broker implements AutoCloseable {
                 routes,
                 authenticator,
                 ShareNames.forView(view),
+                config.dataDirectory(),
                 metrics);
     }
 

@@ -151,9 +151,9 @@ class StalledClientTest {
     void unreadScansOfALargeDocumentExhaustNoHeap() throws IOException {
         long commitTs = loadCollection("attachments", 1, _ -> Map.of("attachment", "a".repeat(15_000_000)));
 
-        sendWithoutReading("/v1/collections/attachments/scan", formatRead(commitTs, "\"limit\": 1"), 8);
+        sendWithoutReading("/v1/collections/attachments/scan", formatRead(commitTs, "\"limit\": 1"), 40);
 
-        // Eight such pages exceed the request memory, so the broker cannot have held all of them.
+        // Forty such pages exceed the request memory and the temporary files together, so some cannot have been held.
         List<Integer> receivedSizes = new ArrayList<>();
         for (Socket socket : sockets) {
             try {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +20,13 @@ import org.jspecify.annotations.Nullable;
  * collection's other requests hold, up to another quarter.
  *
  * <p>The uploads of the batches that start with a collection have a second share, because they may contain requests of other
- * collections. The two shares leave that quarter together, and each leaves a twentieth of the capacity for the other.
+ * collections. The two shares leave that quarter together, and each leaves a twentieth of the capacity for the other. An
+ * upload that can go to a file instead takes no more than an eighth.
  *
  * <p>A response grows while it holds memory, so several would deadlock once they have filled the capacity. One of them
  * therefore gets an <i>overflow</i>. So does a collection's only request that others keep
  * from growing. The overflows together are a second capacity. A large budget has two, of which a collection takes only one.
+ * A complete response leaves its overflow for a file.
  * See journal/stalled-clients.md and journal/bugs/k50-shared-response-memory.md.
  */
 public final class MemoryBudget {
@@ -153,6 +156,11 @@ public final class MemoryBudget {
         return true;
     }
 
+    private synchronized boolean tryAcquireUploadBytes(Reservation reservation) {
+        return reservation.countBytes() + countSiblingBytes(reservation) <= capacityBytes / 8
+                && tryAcquireBytes(reservation);
+    }
+
     /** Returns the bytes that the other requests of the reservation's collection hold. */
     private long countSiblingBytes(Reservation reservation) {
         return reservation.collectionName == null
@@ -231,6 +239,7 @@ public final class MemoryBudget {
         private boolean hasOverflow;
         private boolean holdsPermit;
         private @Nullable String collectionName;
+        private Runnable closeListener = () -> {};
 
         private Reservation() {}
 
@@ -264,6 +273,15 @@ public final class MemoryBudget {
             smallBytes -= part.smallBytes;
             totalBytes -= part.totalBytes;
             return part;
+        }
+
+        /** {@code closeListener} runs once, and releases what the request holds in place of memory. */
+        public void setCloseListener(Runnable closeListener) {
+            this.closeListener = closeListener;
+        }
+
+        public boolean hasOverflow() {
+            return hasOverflow;
         }
 
         public long getTotalBytes() {
@@ -312,8 +330,17 @@ public final class MemoryBudget {
 
         /** Reserves the objects of the parsed request without waiting. After false, the caller may wait in {@code reserveBytes}. */
         public boolean tryReserveParsedBytes(long sizeBytes) {
+            return tryAddBytes(sizeBytes, MemoryBudget.this::tryAcquireBytes);
+        }
+
+        /** Reserves a batch's upload without waiting, unless that would take much of its first collection's memory. */
+        public boolean tryReserveUploadBytes(long sizeBytes) {
+            return tryAddBytes(sizeBytes, MemoryBudget.this::tryAcquireUploadBytes);
+        }
+
+        private boolean tryAddBytes(long sizeBytes, Predicate<Reservation> acquirer) {
             totalBytes += sizeBytes;
-            if (tryCoverTotal() || tryAcquireBytes(this)) {
+            if (tryCoverTotal() || acquirer.test(this)) {
                 return true;
             }
             totalBytes -= sizeBytes;
@@ -369,6 +396,8 @@ public final class MemoryBudget {
             releaseBytes(totalBytes);
             smallRequestBytes.releaseAmount(collectionName, smallBytes);
             smallBytes = 0;
+            closeListener.run();
+            closeListener = () -> {};
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.broker.http;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -8,7 +9,6 @@ import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.admission.SharedQuota;
 import io.tidemark.broker.http.RouteTable.TimedRoute;
 import io.tidemark.broker.json.BatchParser;
-import io.tidemark.broker.json.BatchParser.Item;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.Responses;
 import io.tidemark.security.ApiKey;
@@ -35,7 +35,8 @@ final class BatchRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(BatchRunner.class);
     private static final Set<String> OPERATIONS = Set.of("search", "get", "write");
 
-    private static final Item DISCARDED_ITEM = new Item("", BatchParser.UNLIMITED_RESPONSE_BYTES, new byte[0]);
+    private static final BatchItem DISCARDED_ITEM =
+            new BatchItem("", BatchParser.UNLIMITED_RESPONSE_BYTES, 0, _ -> new byte[0]);
 
     /** A batch holds this for each unanswered request, also for a refused one. */
     private static final long ITEM_BYTES = 384;
@@ -45,7 +46,12 @@ final class BatchRunner {
 
     /** A request that is authorized and has one of {@link #requestPermits}. */
     private record AdmittedRequest(
-            int index, Item item, TimedRoute timedRoute, JsonRoute route, String collectionName, String shareName) {}
+            int index,
+            BatchItem item,
+            TimedRoute timedRoute,
+            JsonRoute route,
+            String collectionName,
+            String shareName) {}
 
     /** @param shares has the share of each item, or null if it was refused */
     @SuppressWarnings("ArrayRecordComponent")
@@ -56,12 +62,15 @@ final class BatchRunner {
     private final RouteTable routes;
     private final ShareNames shareNames;
     private final MemoryBudget memoryBudget;
+    private final Spool spool;
     private final BrokerMetrics metrics;
     /** Bounds the memory that requests hold without a reservation, as the connection limit does outside batches. */
     private final SharedQuota requestPermits = new SharedQuota(
             Math.min(HttpServer.MAX_CONNECTION_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REQUEST));
 
-    BatchRunner(RouteTable routes, ShareNames shareNames, MemoryBudget memoryBudget, BrokerMetrics metrics) {
+    BatchRunner(
+            RouteTable routes, ShareNames shareNames, MemoryBudget memoryBudget, Spool spool, BrokerMetrics metrics) {
+        this.spool = spool;
         this.shareNames = shareNames;
         this.routes = routes;
         this.memoryBudget = memoryBudget;
@@ -70,7 +79,7 @@ final class BatchRunner {
 
     /** {@code bodyMemory} holds {@code items}, which must be mutable. */
     void runBatch(
-            List<Item> items,
+            List<BatchItem> items,
             Reservation bodyMemory,
             ApiKey key,
             long arrivalNanos,
@@ -134,7 +143,7 @@ final class BatchRunner {
     }
 
     private StartedRequests startRequests(
-            List<Item> items,
+            List<BatchItem> items,
             Reservation bodyMemory,
             ApiKey key,
             long arrivalNanos,
@@ -152,7 +161,7 @@ final class BatchRunner {
         @Nullable BatchShare[] shares = new BatchShare[items.size()];
         requestsByCollection.forEach((shareName, requests) -> {
             BatchShare share = new BatchShare(shareName, bodyMemory, memoryBudget);
-            requests.forEach(request -> share.addRequest(request.item().body()));
+            requests.forEach(request -> share.addRequest(request.item().heapBytes()));
             if (share.tryTransferBodies()) {
                 for (AdmittedRequest request : requests) {
                     shares[request.index()] = share;
@@ -210,7 +219,8 @@ final class BatchRunner {
     }
 
     /** Returns null after it has added a refusal to {@code outcomes}. */
-    private @Nullable AdmittedRequest admitRequest(int index, Item item, ApiKey key, BlockingQueue<Outcome> outcomes) {
+    private @Nullable AdmittedRequest admitRequest(
+            int index, BatchItem item, ApiKey key, BlockingQueue<Outcome> outcomes) {
         String operation = RequestDispatcher.UNROUTED_OPERATION;
         try {
             RouteTable.Match match = routes.matchPath(item.path());
@@ -237,18 +247,25 @@ final class BatchRunner {
         Reservation memory = memoryBudget.openReservation();
         try {
             memory.setCollectionName(request.shareName());
+            // A spooled body waits for its memory after the upload, from which a client counts a write's timeout.
+            Stopwatch bodyWait = Stopwatch.createUnstarted();
             JsonBody body = request.route()
                     .handler()
                     .apply(new Exchange(
                             Map.of(),
-                            request.item()::body,
+                            () -> {
+                                bodyWait.start();
+                                byte[] content = request.item().bodyReader().apply(memory);
+                                bodyWait.stop();
+                                return content;
+                            },
                             request.collectionName(),
                             key,
                             arrivalNanos,
-                            delayGuard,
+                            delayGuard.addDelay(() -> bodyWait.elapsed(TimeUnit.NANOSECONDS)),
                             memory));
             request.timedRoute().timer().record(System.nanoTime() - arrivalNanos, TimeUnit.NANOSECONDS);
-            return new Outcome(request.index(), 200, body, memory);
+            return new Outcome(request.index(), 200, SpooledResponse.spoolIfOverflowing(body, memory, spool), memory);
         } catch (RuntimeException | Error e) {
             memory.close();
             return describeFailure(request.index(), request.route().operation(), e);

@@ -26,8 +26,8 @@ final class BatchShare {
         return collectionName;
     }
 
-    void addRequest(byte[] body) {
-        sizeBytes += (long) BodyReader.BODY_MEMORY_FACTOR * body.length;
+    void addRequest(int bodyBytes) {
+        sizeBytes += (long) BodyReader.BODY_MEMORY_FACTOR * bodyBytes;
         pendingCount++;
     }
 

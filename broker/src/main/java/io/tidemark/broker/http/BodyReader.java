@@ -13,6 +13,7 @@ import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 
 /**
  * Reads the body of an HTTP request within the size limit and the memory budget.
@@ -55,17 +56,27 @@ record BodyReader(RequestBody body, byte[] prefix, Reservation memory) {
 
     /** Reserves memory before it reads, and reads nothing if the declared length is over the limit. */
     byte[] readBody() {
+        return readWhileReserved(sizeBytes -> {
+            memory.reserveBytes(sizeBytes);
+            return true;
+        });
+    }
+
+    /** {@code reserver} adds to {@link #memory}. Once it returns false instead, the result is only the bytes so far. */
+    byte[] readWhileReserved(LongPredicate reserver) {
         OptionalLong declaredLength = body.getDeclaredLength();
         checkDeclaredLength(body);
         if (body.isConsumed()) {
             memory.reserveBytes((long) BODY_MEMORY_FACTOR * prefix.length);
             return prefix;
         }
-        memory.reserveBytes(BODY_MEMORY_FACTOR * declaredLength.orElse(CHUNKED_PREFIX_BYTES));
+        if (!reserver.test(BODY_MEMORY_FACTOR * declaredLength.orElse(CHUNKED_PREFIX_BYTES))) {
+            return prefix;
+        }
         try {
             return declaredLength.isPresent()
                     ? readDeclaredBody((int) declaredLength.getAsLong())
-                    : readChunkedBody(new SequenceInputStream(new ByteArrayInputStream(prefix), body));
+                    : readChunkedBody(new SequenceInputStream(new ByteArrayInputStream(prefix), body), reserver);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -77,12 +88,14 @@ record BodyReader(RequestBody body, byte[] prefix, Reservation memory) {
         return content;
     }
 
-    private byte[] readChunkedBody(InputStream input) throws IOException {
+    private byte[] readChunkedBody(InputStream input, LongPredicate reserver) throws IOException {
         int maxLength = CHUNKED_PREFIX_BYTES;
         byte[] content = input.readNBytes(maxLength);
         while (content.length == maxLength && maxLength < Limits.MAX_REQUEST_BYTES) {
             maxLength = Math.min(CHUNKED_GROWTH_FACTOR * maxLength, Limits.MAX_REQUEST_BYTES);
-            memory.reserveBytes((long) BODY_MEMORY_FACTOR * (maxLength - content.length));
+            if (!reserver.test((long) BODY_MEMORY_FACTOR * (maxLength - content.length))) {
+                return content;
+            }
             content = Bytes.concat(content, input.readNBytes(maxLength - content.length));
         }
         if (input.read() >= 0) {

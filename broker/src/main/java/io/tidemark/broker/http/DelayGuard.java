@@ -15,6 +15,11 @@ import java.util.function.LongSupplier;
  * @param hasPipelined tells whether a request of the connection has arrived before the previous one was answered
  */
 public record DelayGuard(LongSupplier pausedNanos, BooleanSupplier isClientWaiting, BooleanSupplier hasPipelined) {
+    /** Returns a guard that counts {@code delayNanos}, a wait after the client was checked, as a pause. */
+    DelayGuard addDelay(LongSupplier delayNanos) {
+        return new DelayGuard(() -> pausedNanos.getAsLong() + delayNanos.getAsLong(), isClientWaiting, hasPipelined);
+    }
+
     /** Returns {@code deadline} less the pauses, or throws a refusal. The whole body must have been read. */
     public Deadline limitDeadline(Deadline deadline) {
         long checkStartNanos = System.nanoTime();
@@ -35,7 +40,7 @@ public record DelayGuard(LongSupplier pausedNanos, BooleanSupplier isClientWaiti
         if (delayNanos >= deadline.getTimeoutNanos()) {
             throw new TidemarkException(
                     ErrorCode.UNAVAILABLE,
-                    "The request may have waited while this broker was paused for "
+                    "The request may have waited while this broker lacked memory or was paused for "
                             + TimeUnit.NANOSECONDS.toMillis(delayNanos) + " ms, which exceeds its timeout of "
                             + deadline.timeoutMs() + " ms; retry it");
         }

@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -117,6 +118,7 @@ public final class HttpServer implements AutoCloseable {
             List<Endpoint> endpoints,
             Authenticator authenticator,
             ShareNames shareNames,
+            @Nullable Path spoolDirectory,
             BrokerMetrics metrics)
             throws IOException {
 
@@ -129,6 +131,7 @@ public final class HttpServer implements AutoCloseable {
                 authenticator,
                 new BrowserGuard(credentials == null),
                 memoryBudget,
+                new Spool(spoolDirectory, maxConnectionCount),
                 shareNames,
                 maxConnectionCount,
                 new PauseDetector(Ticker.systemTicker(), InstantSource.system()),

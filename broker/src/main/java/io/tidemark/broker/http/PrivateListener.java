@@ -44,6 +44,7 @@ public final class PrivateListener implements AutoCloseable {
                 List.copyOf(routes),
                 Authenticator.forSecret(secret),
                 new ShareNames(_ -> true, _ -> ""),
+                /* spoolDirectory= */ null,
                 metrics);
     }
 

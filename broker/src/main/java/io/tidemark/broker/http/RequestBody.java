@@ -43,6 +43,9 @@ final class RequestBody extends InputStream {
     private int bufferLimitBytes = MIN_BUFFER_LIMIT_BYTES;
 
     @GuardedBy("this")
+    private int maxBufferLimitBytes = MAX_BUFFER_LIMIT_BYTES;
+
+    @GuardedBy("this")
     private long receivedBytes;
 
     @GuardedBy("this")
@@ -126,6 +129,11 @@ final class RequestBody extends InputStream {
         wakeReader();
     }
 
+    /** Lets the caller read on without a reservation. */
+    synchronized void limitBuffer() {
+        maxBufferLimitBytes = MIN_BUFFER_LIMIT_BYTES;
+    }
+
     synchronized void discardBytes() {
         start = end;
     }
@@ -177,7 +185,7 @@ final class RequestBody extends InputStream {
         if (isInputEnded) {
             throw new EOFException("The connection ended inside a request body");
         }
-        bufferLimitBytes = Math.clamp(Math.max(length, receivedBytes), MIN_BUFFER_LIMIT_BYTES, MAX_BUFFER_LIMIT_BYTES);
+        bufferLimitBytes = Math.clamp(Math.max(length, receivedBytes), MIN_BUFFER_LIMIT_BYTES, maxBufferLimitBytes);
         connection.requestInput(isContinuePending);
         isContinuePending = false;
         isAwaitingInput = true;

@@ -11,7 +11,6 @@ import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.admission.SharedQuota;
 import io.tidemark.broker.http.RequestDecoder.FramingException;
 import io.tidemark.broker.http.RouteTable.TimedRoute;
-import io.tidemark.broker.json.BatchParser;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.Responses;
 import io.tidemark.security.ApiKey;
@@ -43,6 +42,7 @@ final class RequestDispatcher {
     private final Authenticator authenticator;
     private final BrowserGuard guard;
     private final MemoryBudget memoryBudget;
+    private final Spool spool;
     /** One permit for each connection, so that one collection's waiting requests cannot occupy all of them. */
     private final SharedQuota requestPermits;
 
@@ -56,6 +56,7 @@ final class RequestDispatcher {
             Authenticator authenticator,
             BrowserGuard guard,
             MemoryBudget memoryBudget,
+            Spool spool,
             ShareNames shareNames,
             int maxConnectionCount,
             PauseDetector pauses,
@@ -66,10 +67,11 @@ final class RequestDispatcher {
         this.guard = guard;
         this.shareNames = shareNames;
         this.memoryBudget = memoryBudget;
+        this.spool = spool;
         this.metrics = metrics;
         this.routeTable = new RouteTable(
                 Stream.concat(endpoints.stream(), Stream.of(new BatchRoute())).toList(), metrics);
-        this.batchRunner = new BatchRunner(routeTable, shareNames, memoryBudget, metrics);
+        this.batchRunner = new BatchRunner(routeTable, shareNames, memoryBudget, spool, metrics);
     }
 
     static TidemarkException createInternalFailure() {
@@ -151,7 +153,8 @@ final class RequestDispatcher {
                 BodyReader body = new BodyReader(requestBody, prefix, memory);
                 switch (timedRoute.endpoint()) {
                     case BatchRoute _ -> {
-                        List<BatchParser.Item> items = BatchParser.parseBatch(readBody(body));
+                        List<BatchItem> items = new BatchReader(body, spool).readItems();
+                        checkAccepting();
                         batchRunner.runBatch(items, memory, key, arrivalNanos, delayGuard, response);
                     }
                     case JsonRoute route -> {
@@ -164,7 +167,9 @@ final class RequestDispatcher {
                                 arrivalNanos,
                                 delayGuard,
                                 memory);
-                        writeJson(response, runHandler(route, exchange));
+                        writeJson(
+                                response,
+                                SpooledResponse.spoolIfOverflowing(runHandler(route, exchange), memory, spool));
                     }
                     case ContentRoute route -> writeContent(response, route, memory);
                 }
@@ -212,10 +217,14 @@ final class RequestDispatcher {
 
     private byte[] readBody(BodyReader body) {
         byte[] content = body.readBody();
+        checkAccepting();
+        return content;
+    }
+
+    private void checkAccepting() {
         if (isRefusing) {
             throw createStopFailure();
         }
-        return content;
     }
 
     private ApiKey authorizeRequest(HttpRequest request, AccessPolicy policy, String pathParameter) {

@@ -1,9 +1,11 @@
 package io.tidemark.broker.json;
 
 import io.tidemark.api.TidemarkException;
+import io.tidemark.broker.json.BatchLines.Line;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /** Splits the body of {@code /v1/batch}. It leaves the requests' bodies unparsed, so a bad one fails only by itself. */
 public final class BatchParser {
@@ -14,13 +16,12 @@ public final class BatchParser {
 
     private static final int MAX_RESPONSE_LIMIT_BYTES = 128 << 10;
 
-    @SuppressWarnings("ArrayRecordComponent") // The body is parsed once and never compared.
-    public record Item(String path, int maxResponseBytes, byte[] body) {}
+    public record Item(String path, int maxResponseBytes, Line body) {}
 
     private BatchParser() {}
 
-    public static List<Item> parseBatch(byte[] body) {
-        List<byte[]> lines = splitLines(body);
+    /** {@code lineReader} is called only for the first line of each request. */
+    public static List<Item> parseBatch(List<Line> lines, Function<Line, byte[]> lineReader) {
         if (lines.isEmpty() || lines.size() % 2 != 0) {
             throw JsonInput.createFailure(
                     "A batch needs two lines for each request, {\"path\": ...} and its body, but has " + lines.size()
@@ -28,9 +29,10 @@ public final class BatchParser {
         }
         List<Item> items = new ArrayList<>(lines.size() / 2);
         for (int i = 0; i < lines.size(); i += 2) {
+            byte[] firstLine = lineReader.apply(lines.get(i));
+            Line requestBody = lines.get(i + 1);
             try {
-                byte[] requestBody = lines.get(i + 1);
-                items.add(JsonInput.parseBody(lines.get(i), input -> readItem(input, requestBody)));
+                items.add(JsonInput.parseBody(firstLine, input -> readItem(input, requestBody)));
             } catch (TidemarkException e) {
                 throw JsonInput.createFailure("The first line of the batch's request " + i / 2 + ": " + e.getMessage());
             }
@@ -40,11 +42,12 @@ public final class BatchParser {
 
     /** Returns the {@code path} of the first line of {@code prefix}, the start of a batch. */
     public static String parseFirstPath(byte[] prefix) {
-        byte[] line = splitLines(prefix).stream().findFirst().orElse(prefix);
-        return JsonInput.parseBody(line, input -> readItem(input, line)).path();
+        Line line = splitLines(prefix).stream().findFirst().orElse(new Line(0, prefix.length));
+        return JsonInput.parseBody(copyLine(prefix, line), input -> readItem(input, line))
+                .path();
     }
 
-    private static Item readItem(JsonInput input, byte[] body) {
+    private static Item readItem(JsonInput input, Line body) {
         String path = null;
         int maxResponseBytes = UNLIMITED_RESPONSE_BYTES;
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
@@ -62,22 +65,13 @@ public final class BatchParser {
         return new Item(path, maxResponseBytes, body);
     }
 
-    /** Skips empty lines. */
-    private static List<byte[]> splitLines(byte[] body) {
-        List<byte[]> lines = new ArrayList<>();
-        for (int start = 0, end; start < body.length; start = end + 1) {
-            end = start;
-            while (end < body.length && body[end] != '\n') {
-                end++;
-            }
-            if (end == start || (end == start + 1 && body[start] == '\r')) {
-                continue;
-            }
-            if (lines.size() == 2 * MAX_REQUEST_COUNT) {
-                throw JsonInput.createFailure("A batch has at most " + MAX_REQUEST_COUNT + " requests; split it");
-            }
-            lines.add(Arrays.copyOfRange(body, start, end));
-        }
-        return lines;
+    public static List<Line> splitLines(byte[] body) {
+        BatchLines lines = new BatchLines();
+        lines.addBytes(body, body.length);
+        return lines.finishLines();
+    }
+
+    public static byte[] copyLine(byte[] body, Line line) {
+        return Arrays.copyOfRange(body, line.offset(), line.offset() + line.length());
     }
 }

@@ -1,44 +1,138 @@
 package io.tidemark.broker.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.testsupport.ExpectedFailure;
-import io.tidemark.testsupport.Polling;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.Limits;
+import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.core.JsonGenerator;
 
 class BatchUploadTest extends HttpServerFixture {
+    private static final String HEAD = "POST /v1/batch HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n";
+
+    @TempDir
+    Path directory;
+
+    @Override
+    Path getSpoolDirectory() {
+        return directory;
+    }
+
+    @Override
+    List<JsonRoute> listFurtherRoutes() {
+        return List.of(new JsonRoute(Method.POST, "/v1/collections/*/get", "get", exchange -> {
+            int hash = Arrays.hashCode(exchange.readBody());
+            return json -> json.writeNumberProperty("hash", hash);
+        }));
+    }
+
     @Override
     void writeResponse(JsonGenerator json) {
         json.writeNumberProperty("snapshot_ts", 1);
     }
 
     @Test
-    @ExpectedFailure(bug = "clients/batch_uploads_share_one_quota", message = "the batch that starts with 'tickets'")
     void uploadsLeaveMemoryForTheLaterCollectionOfABatch() throws IOException {
-        // Five uploads fill their share, so the contention shows that they have reserved their memory.
-        for (int count = 0; count < 6; count++) {
-            var _ = sendBatch(1_000, "tickets");
-        }
-        Polling.createPoller(Duration.ofSeconds(60), Duration.ofMillis(5)).until(budget::pollContention);
+        startUploads();
 
-        String statusLine = readStatus(sendBatch(BODY_BYTES, "tickets", "manuals"));
+        String statusLine = readStatus(sendBatch("tickets", "manuals"));
 
-        assertThat(readStatus(sendBatch(BODY_BYTES, "manuals", "tickets"))).isEqualTo("HTTP/1.1 200");
+        assertThat(readStatus(sendBatch("manuals", "tickets"))).isEqualTo("HTTP/1.1 200");
         assertThat(statusLine).as("the batch that starts with 'tickets'").isEqualTo("HTTP/1.1 200");
     }
 
-    /** Sends the first {@code sentBytes} of a body of {@link #BODY_BYTES} with one search for each collection. */
-    private Socket sendBatch(int sentBytes, String... collectionNames) throws IOException {
+    @Test
+    void uploadsLeaveMemoryForTheirFirstCollection() throws IOException {
+        startUploads();
+
+        try (Reservation memory = budget.openReservation()) {
+            memory.setCollectionName("tickets");
+            assertThat(memory.tryReserveParsedBytes(3L * BodyReader.BODY_MEMORY_FACTOR * BODY_BYTES))
+                    .isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyTheRequestsOfAFullCollectionAreRefused(boolean isChunked) throws IOException {
+        for (String shareName : List.of("tickets", "/v1/batch/tickets")) {
+            for (boolean hasRoom = true; hasRoom; ) {
+                Reservation memory = budget.openReservation();
+                memory.setCollectionName(shareName);
+                hasRoom = memory.tryReserveParsedBytes((long) BodyReader.BODY_MEMORY_FACTOR * BODY_BYTES);
+            }
+        }
+        String body =
+                IntStream.range(0, BODY_BYTES / 5).mapToObj(Integer::toString).collect(Collectors.joining(","));
+        String batch = formatRequest("tickets/get", body) + "\n\r\n\n" + formatRequest("manuals/get", body);
+
+        assertThat(sendWholeBatch(batch, isChunked))
+                .contains("{\"index\":0,\"status\":429}", "{\"index\":1,\"status\":200}")
+                .contains("{\"hash\":" + Arrays.hashCode(body.getBytes(UTF_8)) + "}");
+    }
+
+    @Test
+    void spooledBatchesHaveTheSameLimitsAndReturnTheirQuota() throws IOException {
+        String request = formatRequest("tickets/get", " ".repeat(400)) + "\n";
+
+        assertThat(sendWholeBatch(request + " ".repeat(Limits.MAX_REQUEST_BYTES), true))
+                .startsWith("HTTP/1.1 413");
+        // Five such files exhaust the quota, and the budget cannot hold one batch of them.
+        for (int count = 0; count < 8; count++) {
+            assertThat(sendWholeBatch(request.repeat(257), true)).contains("at most 256 requests");
+            assertThat(sendWholeBatch("\n".repeat(1 << 20) + request + "{}", true))
+                    .contains("has 3 lines");
+        }
+    }
+
+    /** Five of them would fill their share of the memory. */
+    private void startUploads() throws IOException {
+        for (int count = 0; count < 6; count++) {
+            var _ = sendText(formatBatch("tickets").substring(0, 1_000));
+        }
+        // A server does not show which uploads have started.
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+    }
+
+    private Socket sendBatch(String... collectionNames) throws IOException {
+        return sendText(formatBatch(collectionNames));
+    }
+
+    /** Returns a request with a body of {@link #BODY_BYTES} that has one search for each collection. */
+    private static String formatBatch(String... collectionNames) {
         String searches = Stream.of(collectionNames)
-                .map(name -> "{\"path\": \"/v1/collections/" + name + "/search\"}\n{}")
+                .map(name -> formatRequest(name + "/search", "{}"))
                 .collect(Collectors.joining("\n"));
-        String head = "POST /v1/batch HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + BODY_BYTES + "\r\n\r\n";
-        return sendText(head + searches + " ".repeat(sentBytes - searches.length()));
+        return HEAD + "Content-Length: " + BODY_BYTES + "\r\n\r\n" + searches
+                + " ".repeat(BODY_BYTES - searches.length());
+    }
+
+    private static String formatRequest(String path, String body) {
+        return "{\"path\": \"/v1/collections/" + path + "\"}\n" + body;
+    }
+
+    /** Returns the whole response. */
+    private String sendWholeBatch(String body, boolean isChunked) throws IOException {
+        String format =
+                isChunked ? "Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n" : "Content-Length: %d\r\n\r\n%s";
+        return new String(
+                sendText(HEAD + format.formatted(body.length(), body))
+                        .getInputStream()
+                        .readAllBytes(),
+                UTF_8);
     }
 }

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import tools.jackson.core.JsonGenerator;
@@ -33,7 +34,7 @@ abstract class HttpServerFixture {
     static final int BODY_BYTES = 40 << 10;
 
     final AtomicLong changeCount = new AtomicLong();
-    final MemoryBudget budget = new MemoryBudget(8L * BodyReader.BODY_MEMORY_FACTOR * BODY_BYTES, Duration.ZERO);
+    final MemoryBudget budget = new MemoryBudget(8L * BodyReader.BODY_MEMORY_FACTOR * BODY_BYTES, getMaxMemoryWait());
     /** The server takes an increase for a suspension of its machine. */
     final AtomicLong suspendedMs = new AtomicLong();
 
@@ -72,10 +73,12 @@ abstract class HttpServerFixture {
                     return _ -> {};
                 });
         RequestDispatcher dispatcher = new RequestDispatcher(
-                List.of(search, change),
+                Stream.<Endpoint>concat(Stream.of(search, change), listFurtherRoutes().stream())
+                        .toList(),
                 new Authenticator((Path) null),
                 new BrowserGuard(true),
                 budget,
+                new Spool(getSpoolDirectory(), getMaxConnectionCount()),
                 new ShareNames(Set.of("tickets", "manuals")::contains, _ -> ""),
                 getMaxConnectionCount(),
                 new PauseDetector(Ticker.systemTicker(), () -> Instant.now().plusMillis(suspendedMs.get())),
@@ -97,6 +100,19 @@ abstract class HttpServerFixture {
     /** Returns null for plain HTTP. */
     SslContext createTls() throws Exception {
         return null;
+    }
+
+    /** Returns null for a server without temporary files. */
+    Path getSpoolDirectory() {
+        return null;
+    }
+
+    Duration getMaxMemoryWait() {
+        return Duration.ZERO;
+    }
+
+    List<JsonRoute> listFurtherRoutes() {
+        return List.of();
     }
 
     int getMaxConnectionCount() {

@@ -123,7 +123,10 @@ spec:
           env: [{ name: ROLES, value: "broker" }]
           resources: { requests: { cpu: "2", memory: 4Gi }, limits: { cpu: "2", memory: 4Gi } }
           ports: [{ name: https, containerPort: 7700 }]
-          readinessProbe: { httpGet: { path: /readyz, port: https, scheme: HTTPS }, periodSeconds: 2, timeoutSeconds: 2 }
+          readinessProbe:
+            httpGet: { path: "/readyz?scope=broker", port: https, scheme: HTTPS }
+            periodSeconds: 2
+            timeoutSeconds: 2
           # The Service must have removed the pod before it stops listening.
           lifecycle: { preStop: { exec: { command: [sleep, "5"] } } }
   volumeClaimTemplates:

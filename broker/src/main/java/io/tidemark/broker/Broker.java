@@ -30,6 +30,7 @@ import io.tidemark.broker.search.DocumentService;
 import io.tidemark.broker.search.ReadOpener;
 import io.tidemark.broker.search.RoundCounters;
 import io.tidemark.broker.search.SearchService;
+import io.tidemark.broker.snapshot.ConnectivityCheck;
 import io.tidemark.broker.snapshot.FreshnessProof;
 import io.tidemark.broker.snapshot.SnapshotSelector;
 import io.tidemark.broker.usage.RequestMeter;
@@ -159,7 +160,13 @@ public final class Broker implements AutoCloseable {
                 new UsageRoutes(view, collections, documents, new UsageCollector(context, controller)).listRoutes());
         routes.addAll(new ReindexRoutes(new ReindexStep.Services(controller, collections, writes, documents, opener))
                 .listRoutes());
-        routes.addAll(new AdminRoutes(controller, readers, readiness::checkReady).listRoutes());
+        ConnectivityCheck connectivity = new ConnectivityCheck(view, freshness, readers);
+        routes.addAll(new AdminRoutes(
+                        controller,
+                        readers,
+                        readiness::checkReady,
+                        () -> readiness.checkBrokerReady(connectivity::checkConnectivity))
+                .listRoutes());
         routes.addAll(new PublishRoutes(view, collections, opener).listRoutes());
         routes.addAll(new PinRoutes(new PinService(controller)).listRoutes());
         routes.add(ContentRoute.forResource(

@@ -242,6 +242,23 @@ class HttpApiTest extends BrokerFixture {
     }
 
     @Test
+    void staysInALoadBalancerUntilItIsCutOff() {
+        String path = "/readyz?scope=broker";
+        vectorReaders.forEach(FakeReader::stopServer);
+        AWAIT.until(() -> sendRequest("GET", "/readyz", null).status() == 503);
+        AWAIT.until(() -> sendRequest("GET", path, null).status() == 200);
+        sendRequest("GET", "/readyz?scope=lane", null).requireError(400, "invalid_request");
+
+        controller.setReachable(false);
+        AWAIT.until(() -> sendRequest("GET", path, null).raw().body().contains("too_stale"));
+        controller.setReachable(true);
+        AWAIT.until(() -> sendRequest("GET", path, null).status() == 200);
+
+        keywordReaders.forEach(FakeReader::stopServer);
+        AWAIT.until(() -> sendRequest("GET", path, null).raw().body().contains("reaches no fresh replica"));
+    }
+
+    @Test
     void reportsStatusWhileALaneIsDown() {
         sendRequest("POST", "/v1/admin/indexing", "{\"paused\": true}").requireSuccess();
         vectorReaders.forEach(FakeReader::stopServer);

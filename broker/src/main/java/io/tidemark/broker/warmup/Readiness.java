@@ -20,6 +20,9 @@ public final class Readiness {
     /** Three default flush intervals without a flush or a merge. */
     static final Duration MIN_IDLE_DURATION = Duration.ofSeconds(30);
 
+    /** How long a new broker waits for every partition before it takes clients for the others. */
+    static final Duration MAX_PARTITION_WAIT = Duration.ofSeconds(60);
+
     private final Runnable clusterCheck;
     private final LongSupplier manifestVersionSupplier;
     private final BooleanSupplier needsWarmUp;
@@ -28,10 +31,12 @@ public final class Readiness {
 
     // Guarded by this.
     private final Stopwatch idleTime;
+    private final Stopwatch uptime;
     private long manifestVersion;
     private @Nullable Future<?> warmUp;
     private @Nullable Future<?> readPathWarmUp;
     private boolean hasBeenReady;
+    private boolean hasTakenClients;
 
     /** @param clusterCheck throws a {@link TidemarkException} unless searches can succeed; it must not block */
     public Readiness(
@@ -46,6 +51,7 @@ public final class Readiness {
         this.needsWarmUp = needsWarmUp;
         this.warmUpStarter = warmUpStarter;
         this.readPathWarmUpStarter = readPathWarmUpStarter;
+        uptime = Stopwatch.createStarted(ticker);
         idleTime = Stopwatch.createStarted(ticker);
     }
 
@@ -62,6 +68,20 @@ public final class Readiness {
             throw new TidemarkException(ErrorCode.UNAVAILABLE, "This broker is warming up; use another, or wait");
         }
         hasBeenReady = true;
+    }
+
+    /**
+     * As {@link #checkReady} for a new broker. Later it throws only what {@code connectivityCheck} throws, because an outage of a
+     * partition, and a warm-up after it, would remove all brokers from a load balancer at once.
+     */
+    public synchronized void checkBrokerReady(Runnable connectivityCheck) {
+        if (!hasBeenReady
+                && !hasTakenClients
+                && (isAwaitingWarmUp() || uptime.elapsed().compareTo(MAX_PARTITION_WAIT) < 0)) {
+            checkReady();
+        }
+        connectivityCheck.run();
+        hasTakenClients = true;
     }
 
     private synchronized boolean pollIndexIdleness() {

@@ -114,6 +114,28 @@ final class ReadinessTest {
         assertThat(rate.sampleRate()).isEqualTo(40);
     }
 
+    @Test
+    void brokerThatStartsInAnOutageTakesClientsAndKeepsThemDuringItsWarmUp() {
+        isClusterServing = false;
+        assertThatThrownBy(() -> readiness.checkBrokerReady(() -> {})).hasMessage("no readers");
+
+        nowNanos += Readiness.MAX_PARTITION_WAIT.toNanos();
+        readiness.checkBrokerReady(() -> {});
+        assertThatThrownBy(() -> readiness.checkBrokerReady(this::checkCluster)).hasMessage("no readers");
+
+        isClusterServing = true;
+        assertThatThrownBy(readiness::checkReady).hasMessageContaining("warming up");
+        readiness.checkBrokerReady(() -> {});
+    }
+
+    @Test
+    void newBrokerTakesNoClientsDuringALongWarmUp() {
+        readiness.startDueWarmUp();
+        nowNanos += Readiness.MAX_PARTITION_WAIT.toNanos();
+
+        assertThatThrownBy(() -> readiness.checkBrokerReady(() -> {})).hasMessageContaining("warming up");
+    }
+
     private void checkCluster() {
         if (!isClusterServing) {
             throw new TidemarkException(ErrorCode.UNAVAILABLE, "no readers");

@@ -1,5 +1,7 @@
 package io.tidemark.broker.api.admin;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
@@ -15,11 +17,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The handlers for operators: status, probes, indexing control and topology. */
-public record AdminRoutes(ControllerClient controller, ReaderPool readers, Runnable readinessCheck) {
+public record AdminRoutes(
+        ControllerClient controller, ReaderPool readers, Runnable readinessCheck, Runnable brokerReadinessCheck) {
     public List<JsonRoute> listRoutes() {
         List<JsonRoute> routes = new ArrayList<>(List.of(
                 new JsonRoute(Method.GET, "/healthz", "healthz", exchange -> describeProbe("alive")),
-                new JsonRoute(Method.GET, "/readyz", "readyz", exchange -> checkReady()),
+                new JsonRoute(Method.GET, "/readyz", "readyz", List.of("scope"), this::checkReady),
                 new JsonRoute(Method.GET, "/v1/status", "status", this::getStatus),
                 new JsonRoute(
                         Method.POST,
@@ -39,8 +42,16 @@ public record AdminRoutes(ControllerClient controller, ReaderPool readers, Runna
         return json -> json.writeStringProperty("status", status);
     }
 
-    private JsonBody checkReady() {
-        readinessCheck.run();
+    private JsonBody checkReady(Exchange exchange) {
+        List<String> scope = exchange.queryParameters().getOrDefault("scope", List.of("cluster"));
+        if (scope.equals(List.of("cluster"))) {
+            readinessCheck.run();
+        } else if (scope.equals(List.of("broker"))) {
+            brokerReadinessCheck.run();
+        } else {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST, "Parameter 'scope' must be cluster or broker, but is " + scope);
+        }
         return describeProbe("ready");
     }
 

@@ -59,3 +59,6 @@ elections; `-Dtidemark.raftRounds=N` makes it longer. Its first version compacte
 leader's return, which deleted the stale segment in time, and two of three seeds passed on 0.4.0.
 
 **Cost.** A start reads one more segment. An installation has more fsyncs. A page has four more numbers for each entry that the filter rejects.
+
+**The tester's script under 0.7.0.** A writer now [keeps a batch that has timed out](unknown-writes-delay-failover.md), and sends no further small batch to that shard meanwhile. One broker thus leaves
+one uncommitted entry instead of several, and the script needs four brokers for its trigger.

@@ -16,8 +16,7 @@ knows a higher generation still calls it. That was meant to let the process that
 The corrections are in [new-node-fences-other-member.md](new-node-fences-other-member.md), [unreachable-duplicate-stops-member.md](unreachable-duplicate-stops-member.md) and
 [resumed-process-fences-successor.md](resumed-process-fences-successor.md).
 
-**What remains.** Generations are in memory, and a restarted peer learns them from both others. If both peers restart, and each then reaches another of the two processes, they tell them
-apart only after their first exchange that follows those replies.
+Generations were at first only in memory, which [was not enough](restarted-peers-forget-generations.md).
 
 **Cost.** The generations in each Raft message. A member whose wall clock has gone back opens its log twice.
 

@@ -144,11 +144,14 @@ public final class NodeContext implements AutoCloseable {
         return channel;
     }
 
+    /** Makes later calls resolve {@code address} again, and use a new connection. Running calls keep theirs. */
+    public void reconnectChannel(String address) {
+        Objects.requireNonNull(channels.get(address)).enterIdle();
+    }
+
     private ManagedChannel openPeerChannel(String recipient, String connectionAddress) {
-        Runnable reconnect =
-                () -> Objects.requireNonNull(channels.get(recipient)).enterIdle();
         return configureChannel(connectionAddress, credentials)
-                .intercept(namespace, new RecipientCheck(recipient, reconnect))
+                .intercept(namespace, new RecipientCheck(recipient, () -> reconnectChannel(recipient)))
                 .build();
     }
 

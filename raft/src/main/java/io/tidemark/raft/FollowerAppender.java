@@ -161,6 +161,7 @@ final class FollowerAppender extends LogAppenderBase {
             if (isReachable) {
                 LOG.warn("{}: {}", this, exception.getMessage());
             }
+            heartbeatStream.cancelStream();
             isReachable = false;
             isLeaderUnreachable = false;
             hasDiskSpace = false;

@@ -37,6 +37,7 @@ final class GroupSupervisor implements RaftMember {
     private volatile boolean isClosed;
     // Guarded by this.
     private long reconciledVersion = -1;
+    private @Nullable LogCompleteness previousCompleteness;
 
     interface MemberFactory {
         RatisMember openMember(KnownMembership membership, int memberId) throws IOException;
@@ -103,7 +104,12 @@ final class GroupSupervisor implements RaftMember {
             }
             running.getConfigurationChanger().startChangeIfNeeded();
         } else if (memberId >= 0) {
-            member = memberFactory.openMember(membership, memberId);
+            RatisMember opened = memberFactory.openMember(membership, memberId);
+            if (previousCompleteness != null) {
+                opened.getCompleteness().inheritAcceptedLoss(previousCompleteness);
+            }
+            previousCompleteness = opened.getCompleteness();
+            member = opened;
         }
     }
 

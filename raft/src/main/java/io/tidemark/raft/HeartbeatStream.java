@@ -9,12 +9,11 @@ import io.tidemark.raft.proto.RatisMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Sends heartbeats that get no reply. The follower ends the stream if it does not accept one. Thread-safe. */
-final class HeartbeatStream implements StreamObserver<RatisMessage>, AutoCloseable {
+final class HeartbeatStream implements AutoCloseable {
     private final Runnable endListener;
-    private volatile boolean hasEnded;
 
     @GuardedBy("this")
-    private @Nullable StreamObserver<RatisMessage> requests;
+    private @Nullable Call call;
 
     @GuardedBy("this")
     private boolean isClosed;
@@ -28,32 +27,46 @@ final class HeartbeatStream implements StreamObserver<RatisMessage>, AutoCloseab
         if (isClosed) {
             return;
         }
-        if (requests == null || hasEnded) {
-            hasEnded = false;
-            requests = RaftServiceGrpc.newStub(channel).streamHeartbeats(this);
+        if (call == null || call.hasEnded) {
+            call = new Call(channel);
         }
-        requests.onNext(heartbeat);
+        call.requests.onNext(heartbeat);
     }
 
-    @Override
-    public void onNext(RatisMessage reply) {}
-
-    @Override
-    public void onError(Throwable cause) {
-        onCompleted();
-    }
-
-    @Override
-    public void onCompleted() {
-        hasEnded = true;
-        endListener.run();
+    /** Makes the next heartbeat open another stream. Without replies, a stream cannot show that its connection is dead. */
+    synchronized void cancelStream() {
+        if (call != null) {
+            call.requests.onError(Status.CANCELLED.asException());
+            call = null;
+        }
     }
 
     @Override
     public synchronized void close() {
         isClosed = true;
-        if (requests != null) {
-            requests.onError(Status.CANCELLED.asException());
+        cancelStream();
+    }
+
+    private final class Call implements StreamObserver<RatisMessage> {
+        private final StreamObserver<RatisMessage> requests;
+        private volatile boolean hasEnded;
+
+        Call(Channel channel) {
+            requests = RaftServiceGrpc.newStub(channel).streamHeartbeats(this);
+        }
+
+        @Override
+        public void onNext(RatisMessage reply) {}
+
+        @Override
+        public void onError(Throwable cause) {
+            onCompleted();
+        }
+
+        @Override
+        public void onCompleted() {
+            hasEnded = true;
+            endListener.run();
         }
     }
 }

@@ -27,7 +27,8 @@ final class LogCompleteness implements AutoCloseable {
     private final KnownMembership membership;
     private final ReplicatedStateMachine stateMachine;
     private final CommittedEntryFile file;
-    private volatile CommittedEntry entryBeforeStart;
+    private final CommittedEntry entryBeforeStart;
+    private volatile boolean isLossAccepted;
     private volatile boolean mayHaveLostEntries;
 
     LogCompleteness(Path directory, KnownMembership membership, ReplicatedStateMachine stateMachine)
@@ -102,13 +103,22 @@ final class LogCompleteness implements AutoCloseable {
 
     /** Gives up the member's own evidence, but never the state machine's: others have already acted on those entries. */
     void acceptLoss() {
-        entryBeforeStart = CommittedEntry.NONE;
+        isLossAccepted = true;
+    }
+
+    /** Keeps the acceptance of the member's previous run, unless that run has applied a later entry. */
+    void inheritAcceptedLoss(LogCompleteness previous) {
+        if (previous.isLossAccepted && previous.entryBeforeStart.equals(entryBeforeStart)) {
+            acceptLoss();
+        }
     }
 
     /** Returns why a log that ends with the given entry must not lead, or null if it may. */
     @Nullable
     String findGap(long lastEntryTerm, long lastEntryIndex) {
-        return Stream.concat(Stream.ofNullable(stateMachine.findKnownCommittedEntry()), Stream.of(entryBeforeStart))
+        return Stream.concat(
+                        Stream.ofNullable(stateMachine.findKnownCommittedEntry()),
+                        Stream.of(isLossAccepted ? CommittedEntry.NONE : entryBeforeStart))
                 .filter(entry -> entry.isMissingFromLog(lastEntryTerm, lastEntryIndex))
                 .map(entry -> describeGap(lastEntryIndex, entry.index()) + " in term " + entry.term())
                 .findFirst()

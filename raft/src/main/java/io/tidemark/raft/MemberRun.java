@@ -5,7 +5,6 @@ import io.tidemark.raft.proto.RunGenerations;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,8 +14,8 @@ import org.slf4j.LoggerFactory;
  * DNS name has moved to another.
  *
  * <p>Each run has a generation. Every message carries it, with the highest that the sender knows of each member. A peer records a
- * starting run's generation before it reads its own status, and from then on ignores the requests and replies of lower ones. So
- * whatever an earlier run has contributed is within the bounds of the {@link RecoveryGuard}.
+ * starting run's generation before it reads its own status, and from then on ignores the requests and replies of lower ones, also
+ * after a restart. So whatever an earlier run has contributed is within the bounds of the {@link RecoveryGuard}.
  *
  * <p>Generations are kept by address, because a wrong command line can give a node another member's id at first. Thread-safe.
  */
@@ -29,22 +28,23 @@ final class MemberRun {
     private final String address;
     private final int memberId;
     private final long generation;
-    private final ConcurrentMap<String, Long> latestGenerations;
+    private final KnownGenerations knownGenerations;
     private final RateLimiter warningRate = RateLimiter.create(0.1);
     private volatile boolean needsRestart;
+    private volatile boolean hasStarted;
 
-    /** @param latestGenerations by address; shared by the runs of this member in this process */
-    MemberRun(String groupName, String address, int memberId, ConcurrentMap<String, Long> latestGenerations) {
+    /** @param knownGenerations shared by the runs of this member in this process */
+    MemberRun(String groupName, String address, int memberId, KnownGenerations knownGenerations) {
         this.groupName = groupName;
         this.address = address;
         this.memberId = memberId;
-        this.latestGenerations = latestGenerations;
+        this.knownGenerations = knownGenerations;
         // The wall clock only saves a restart. A run with too low a generation learns that from its peers' statuses.
         generation = Math.max(
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
-                latestGenerations.getOrDefault(address, 0L)
+                knownGenerations.getGeneration(address)
                         + ThreadLocalRandom.current().nextInt(1, MAX_GENERATION_STEP));
-        latestGenerations.merge(address, generation, Math::max);
+        knownGenerations.recordGeneration(address, generation);
     }
 
     int getMemberId() {
@@ -53,14 +53,24 @@ final class MemberRun {
 
     /** Returns 0 if no run of {@code memberAddress} is known. */
     long getLatestGeneration(String memberAddress) {
-        return latestGenerations.getOrDefault(memberAddress, 0L);
+        return knownGenerations.getGeneration(memberAddress);
+    }
+
+    KnownGenerations getKnownGenerations() {
+        return knownGenerations;
+    }
+
+    /** Call this once every peer has replied. An empty disk then gets the generations that they know. */
+    void recordStart() {
+        hasStarted = true;
+        var _ = knownGenerations.storeGenerations();
     }
 
     RunGenerations buildGenerations() {
         return RunGenerations.newBuilder()
                 .setSenderAddress(address)
                 .setSenderGeneration(generation)
-                .putAllLatest(latestGenerations)
+                .putAllLatest(knownGenerations.listGenerations())
                 .build();
     }
 
@@ -83,7 +93,8 @@ final class MemberRun {
         }
         if (isSuperseded()) {
             String description = "A later process has started as this member of " + groupName;
-            if (warningRate.tryAcquire()) {
+            // The higher generation that a starting run meets may be that of a stopped process with a later wall clock.
+            if (hasStarted && warningRate.tryAcquire()) {
                 LOG.warn("{}. If two processes advertise one address, stop one of them", description);
             }
             throw new IOException(description);
@@ -91,7 +102,7 @@ final class MemberRun {
     }
 
     private void recordGenerations(RunGenerations message) {
-        message.getLatestMap().forEach((key, latest) -> latestGenerations.merge(key, latest, Math::max));
+        message.getLatestMap().forEach(knownGenerations::recordGeneration);
     }
 
     private boolean isSuperseded() {

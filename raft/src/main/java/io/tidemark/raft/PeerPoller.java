@@ -79,6 +79,7 @@ final class PeerPoller implements Runnable {
             do {
                 polled = membership.getLatest();
             } while (!collectStatuses(polled));
+            run.recordStart();
             if (polled.getVersion() == Memberships.UNCONFIRMED_VERSION) {
                 membership.adoptIfNewer(polled.toBuilder()
                         .setVersion(Memberships.INITIAL_VERSION)

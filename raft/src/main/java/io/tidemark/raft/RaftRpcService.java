@@ -171,12 +171,16 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
             if (membership.equals(request.getMembership())) {
                 member.getRun().recordRequest(request.getGenerations());
             }
-            return CompletableFuture.completedFuture(MemberStatus.newBuilder()
+            MemberStatus status = MemberStatus.newBuilder()
                     .setMembership(membership)
                     .addAllDepartedMemberIds(member.listDepartedMemberIds())
                     .mergeFrom(member.getStatus())
                     .setGenerations(member.getRun().buildGenerations())
-                    .build());
+                    .build();
+            // The caller may act on this reply, so its earlier runs must stay fenced after a restart of this member.
+            return request.hasGenerations()
+                    ? member.getRun().getKnownGenerations().storeGenerations().thenApply(_ -> status)
+                    : CompletableFuture.completedFuture(status);
         });
     }
 

@@ -6,8 +6,6 @@ import io.tidemark.node.NodeContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
 import java.util.function.Consumer;
 
 /** Runs each group as a Ratis server in {@code raft/<group name>} of the node's data directory. */
@@ -39,21 +37,12 @@ public final class RatisHost implements RaftHost {
         Path directory = getDirectory(membership.getGroupName());
         ReplayFilter filter = new ReplayFilter(stateMachine);
         FullDiskRecovery recovery = new FullDiskRecovery(directory, failureHandler);
-        ConcurrentMap<String, Long> latestGenerations = new ConcurrentHashMap<>();
+        KnownGenerations generations = new KnownGenerations(directory);
         GroupSupervisor group = new GroupSupervisor(
                 context,
                 membership,
                 directory,
-                (known, memberId) -> openMember(
-                        known,
-                        new MemberRun(
-                                membership.getGroupName(),
-                                context.getConfig().getAddress(),
-                                memberId,
-                                latestGenerations),
-                        directory,
-                        filter,
-                        recovery),
+                (known, memberId) -> openMember(known, memberId, generations, directory, filter, recovery),
                 recovery,
                 failureHandler);
         group.startSupervision();
@@ -80,12 +69,16 @@ public final class RatisHost implements RaftHost {
 
     private RatisMember openMember(
             KnownMembership membership,
-            MemberRun run,
+            int memberId,
+            KnownGenerations generations,
             Path directory,
             ReplicatedStateMachine stateMachine,
             FullDiskRecovery recovery)
             throws IOException {
         recovery.prepareStart();
+        generations.loadFile(membership.getLatest());
+        MemberRun run = new MemberRun(
+                membership.getLatest().getGroupName(), context.getConfig().getAddress(), memberId, generations);
         Set<String> excluded = service.getExcludedAddresses();
         boolean isSoleCopy = LogCompleteness.isSoleCopy(membership.getLatest());
         try {

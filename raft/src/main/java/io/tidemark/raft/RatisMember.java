@@ -185,6 +185,7 @@ final class RatisMember implements AutoCloseable {
             RatisInternals.replaceTermFile(division, termFile);
             RatisInternals.enableElections(division, voteTimeout, this::checkElection);
             termFile.loadTerm();
+            run.getKnownGenerations().createFileIfMissing();
             RatisInternals.allowCacheEviction(division.getRaftLog(), StoredRaftLog.listSegments(logDirectory));
             storageSync.syncAfterStart(context.getConfig().dataDirectory());
             completeness.recordStart(getStatus());
@@ -346,6 +347,10 @@ final class RatisMember implements AutoCloseable {
         if (guard.listPendingMembers().contains(address)) {
             guard.excludeMember(address);
         }
+    }
+
+    LogCompleteness getCompleteness() {
+        return completeness;
     }
 
     boolean hasDiskSpace() {

@@ -2,16 +2,20 @@ package io.tidemark.raft;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
@@ -95,13 +99,28 @@ public final class StoredRaftLog {
         if (Files.notExists(directory)) {
             return List.of();
         }
-        try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
-            return paths.filter(
-                            path -> name.matcher(path.getFileName().toString()).matches())
-                    .sorted(Comparator.comparingLong(StoredRaftLog::parseIndex))
-                    .toList();
-        } catch (UncheckedIOException failure) {
-            throw failure.getCause();
-        }
+        List<Path> files = new ArrayList<>();
+        Files.walkFileTree(
+                directory, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+                    @Override
+                    public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
+                        if (name.matcher(path.getFileName().toString()).matches()) {
+                            files.add(path);
+                        }
+                        return FileVisitResult.CONTINUE;
+                    }
+
+                    @Override
+                    public FileVisitResult visitFileFailed(Path path, IOException failure) throws IOException {
+                        // A running member replaces and deletes its other files.
+                        if (failure instanceof NoSuchFileException
+                                && !name.matcher(path.getFileName().toString()).matches()) {
+                            return FileVisitResult.CONTINUE;
+                        }
+                        throw failure;
+                    }
+                });
+        files.sort(Comparator.comparingLong(StoredRaftLog::parseIndex));
+        return files;
     }
 }

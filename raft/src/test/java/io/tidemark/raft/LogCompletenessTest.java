@@ -15,6 +15,7 @@ import io.tidemark.raft.RaftGroupFixture.ListState;
 import io.tidemark.raft.proto.ExcludeMemberRequest;
 import io.tidemark.raft.proto.ExcludeMemberResponse;
 import io.tidemark.raft.proto.RaftServiceGrpc;
+import io.tidemark.raft.proto.RunGenerations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,6 +78,37 @@ class LogCompletenessTest {
             excludeMember(group, 1, 2, true);
             group.appendValue("second");
             group.waitForValues(1, "first", "second");
+        }
+    }
+
+    @Test
+    void acceptedLossOutlivesAReopeningOfTheMember() throws IOException {
+        try (RaftGroupFixture group = new RaftGroupFixture(root)) {
+            group.appendValue("first");
+            group.waitForValues(0, "first");
+            group.waitForLiveMembers();
+            group.moveLeadership(1);
+            group.waitForLiveMembers();
+            group.stopNode(0);
+            group.appendValue("second");
+            group.waitForValues(1, "first", "second");
+            group.stopNodes();
+            damageValue(group, 1, "second");
+            group.startNode(1);
+            excludeMember(group, 1, 2, true);
+
+            RatisMember closed = group.getRatisMember(1);
+            closed.getRun()
+                    .recordRequest(RunGenerations.newBuilder()
+                            .putLatest(group.addresses.get(1), 1L << 60)
+                            .build());
+            AWAIT.alias("the next run").until(() -> group.getRatisMember(1), run -> run != null && run != closed);
+            group.startNode(0);
+            excludeMember(group, 0, 2, false);
+
+            AWAIT.alias("a leader after the accepted loss").until(() -> group.findLeader() >= 0);
+            group.appendValue("third");
+            group.waitForValues(1, "first", "third");
         }
     }
 

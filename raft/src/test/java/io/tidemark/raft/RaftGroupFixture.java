@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -52,6 +53,9 @@ final class RaftGroupFixture implements AutoCloseable {
     final List<String> addresses = new ArrayList<>();
     final Node[] nodes = new Node[6];
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    /** Gets the context of each node that starts, before its member makes a call. */
+    Consumer<NodeContext> contextListener = _ -> {};
+
     private final Path root;
     private final int initialMemberCount;
     /** Listens on the first port of the block, so that no other fixture takes the port of a stopped member. */
@@ -156,6 +160,7 @@ final class RaftGroupFixture implements AutoCloseable {
                 "",
                 1,
                 Settings.parseOverrides(Map.of())));
+        contextListener.accept(context);
         RatisHost host = new RatisHost(context, failures::add);
         try {
             nodes[index] = new Node(

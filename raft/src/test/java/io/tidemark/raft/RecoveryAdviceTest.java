@@ -4,6 +4,7 @@ import static io.tidemark.raft.RaftGroupFixture.AWAIT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.raft.proto.RunGenerations;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -44,6 +45,23 @@ class RecoveryAdviceTest {
         AWAIT.alias("the warning").until(() -> output.toString(UTF_8).contains("was committed"));
 
         assertThat(output.toString(UTF_8)).doesNotContain(ADVICE).contains(group.addresses.subList(1, 3));
+    }
+
+    /** The peers know a generation from before the member's wall clock went back. */
+    @Test
+    void startingMemberWithALowGenerationWarnsOfNoSecondProcess() throws IOException {
+        group.stopNode(0);
+        group.deleteDisk(0);
+        group.getRatisMember(1)
+                .getRun()
+                .recordRequest(RunGenerations.newBuilder()
+                        .putLatest(group.addresses.get(0), 1L << 60)
+                        .build());
+
+        group.startNode(0);
+        group.waitForValues(0, "first");
+
+        assertThat(output.toString(UTF_8)).doesNotContain("two processes");
     }
 
     @Test

@@ -16,10 +16,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -131,11 +129,13 @@ class SupersededRunTest {
         String leaderAddress = group.addresses.get(leader);
         // A reply ends the exclusion of its sender.
         Set<String> excludedAddresses = Sets.newConcurrentHashSet(List.of(leaderAddress));
+        KnownGenerations generations = new KnownGenerations(directory);
+        generations.recordGeneration(address, 1L << 60);
 
         try (RatisMember duplicate = new RatisMember(
                 group.nodes[follower].context(),
                 new KnownMembership(group.nodes[follower].member().getMembership(), () -> {}),
-                new MemberRun("test", address, follower, new ConcurrentHashMap<>(Map.of(address, 1L << 60))),
+                new MemberRun("test", address, follower, generations),
                 excludedAddresses,
                 directory,
                 new ListState(),
@@ -148,7 +148,7 @@ class SupersededRunTest {
         assertThat(group.getRatisMember(follower)).as("the follower's run").isSameAs(member);
     }
 
-    /** A peer forgets the generations when it restarts, and may then accept an earlier process of the waiting member again. */
+    /** A peer that restarts with an old disk forgets the generations, and may then accept an earlier process of the waiting member again. */
     @Test
     void waitingRunAsksAPeerAgainThatHasRestarted() throws IOException {
         String restarted = group.addresses.get(1);

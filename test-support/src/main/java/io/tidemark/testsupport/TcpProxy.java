@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /** A slow or interrupted link to a loopback port. Thread-safe. */
@@ -18,6 +19,7 @@ public final class TcpProxy implements Closeable {
 
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final AtomicInteger stallCount = new AtomicInteger();
     private final int targetPort;
     private volatile long bytesPerSecond = Long.MAX_VALUE;
     private volatile boolean isDropping;
@@ -49,6 +51,11 @@ public final class TcpProxy implements Closeable {
         this.isDroppingRequests = isDroppingRequests;
     }
 
+    /** The open connections pass nothing from now on, not even their end, as if a machine hung. Later ones work. */
+    public void stallConnections() {
+        stallCount.incrementAndGet();
+    }
+
     private void acceptConnections() {
         try {
             while (true) {
@@ -61,19 +68,32 @@ public final class TcpProxy implements Closeable {
     }
 
     private void serveConnection(Socket client) {
+        int initialStallCount = stallCount.get();
+        BooleanSupplier isStalled = () -> stallCount.get() != initialStallCount;
         try (client;
                 Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
-            executor.execute(() -> copyBytes(server, client, () -> isDropping));
-            copyBytes(client, server, () -> isDropping || isDroppingRequests);
+            executor.execute(() -> relayBytes(server, client, () -> isDropping, isStalled));
+            relayBytes(client, server, () -> isDropping || isDroppingRequests, isStalled);
         } catch (IOException | RejectedExecutionException _) {
             // The client sees a closed connection.
         }
     }
 
-    private void copyBytes(Socket source, Socket target, BooleanSupplier shouldDrop) {
-        byte[] buffer = new byte[16 << 10];
+    private void relayBytes(Socket source, Socket target, BooleanSupplier shouldDrop, BooleanSupplier isStalled) {
         try (source;
                 target) {
+            copyBytes(source, target, () -> shouldDrop.getAsBoolean() || isStalled.getAsBoolean());
+            if (isStalled.getAsBoolean()) {
+                Thread.sleep(Long.MAX_VALUE);
+            }
+        } catch (IOException | InterruptedException _) {
+            // Both ends see a closed connection.
+        }
+    }
+
+    private void copyBytes(Socket source, Socket target, BooleanSupplier shouldDrop) throws InterruptedException {
+        byte[] buffer = new byte[16 << 10];
+        try {
             target.setTcpNoDelay(true);
             for (int byteCount; (byteCount = source.getInputStream().read(buffer)) >= 0; ) {
                 if (!shouldDrop.getAsBoolean()) {
@@ -81,8 +101,8 @@ public final class TcpProxy implements Closeable {
                     Thread.sleep(Duration.ofSeconds(byteCount).dividedBy(bytesPerSecond));
                 }
             }
-        } catch (IOException | InterruptedException _) {
-            // Both ends see a closed connection.
+        } catch (IOException _) {
+            // A reset ends the copy as a close does.
         }
     }
 

@@ -1,0 +1,139 @@
+package io.tidemark.raft;
+
+import static io.tidemark.raft.RaftGroupFixture.AWAIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Server;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.tidemark.raft.RaftGroupFixture.ListState;
+import io.tidemark.raft.RaftGroupFixture.Node;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.assertj.core.util.introspection.FieldSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Member 0 has two processes. Both peers restart, and each resolves its address to another of the two. */
+class SplitAddressTest {
+    @TempDir
+    Path root;
+
+    private final List<String> values = new ArrayList<>();
+    private RaftGroupFixture group;
+    private Node formerNode;
+    private Server formerServer;
+
+    @BeforeEach
+    void moveAddress() throws IOException, InterruptedException {
+        group = new RaftGroupFixture(root);
+        group.checkReplication(values);
+        group.waitForLiveMembers();
+        formerNode = group.nodes[0];
+        cutLink(formerNode, 1);
+        cutLink(formerNode, 2);
+        FieldSupport.EXTRACTION
+                .fieldValue("server", Server.class, formerNode.context())
+                .shutdownNow()
+                .awaitTermination();
+        formerServer = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                .addService(FieldSupport.EXTRACTION.fieldValue("service", RaftRpcService.class, formerNode.host()))
+                .build()
+                .start();
+        group.startNode(0, group.addresses.subList(0, 3), new ListState(), root.resolve("second-machine"));
+        group.waitForValues(0, values.getFirst());
+        group.waitForLiveMembers();
+    }
+
+    @AfterEach
+    void stopGroup() throws IOException {
+        formerServer.shutdownNow();
+        formerNode.context().close();
+        formerNode.member().close();
+        group.close();
+        assertThat(group.failures).isEmpty();
+    }
+
+    /** @param emptiedIndex the peer that restarts with an empty disk, or -1 */
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1, 2})
+    void atMostOneProcessCommitsAfterBothPeersRestart(int emptiedIndex) throws IOException {
+        RatisMember formerRun = findRun(formerNode);
+        RatisMember laterRun = findRun(group.nodes[0]);
+        group.stopNode(1);
+        group.stopNode(2);
+        if (emptiedIndex >= 0) {
+            group.deleteDisk(emptiedIndex);
+        }
+        cutLink(group.nodes[0], 1);
+        cutLink(group.nodes[0], 2);
+        // The peers exchange their statuses before either reaches a process of member 0.
+        group.contextListener = context -> context.redirectChannel(group.addresses.get(0), group.addresses.get(5));
+        group.startNode(1);
+        group.startNode(2);
+        group.contextListener = _ -> {};
+        AWAIT.alias("the peers' replies to each other")
+                .until(() -> Stream.of(1, 2)
+                        .allMatch(index -> group.getRatisMember(index)
+                                .getGuard()
+                                .listPendingMembers()
+                                .equals(Set.of(group.addresses.get(0)))));
+        cutLink(group.nodes[1], 2);
+        cutLink(group.nodes[2], 1);
+
+        group.nodes[1].context().redirectChannel(group.addresses.get(0), "127.0.0.1:" + formerServer.getPort());
+        restoreLink(formerNode, 1);
+        restoreLink(group.nodes[2], 0);
+        restoreLink(group.nodes[0], 2);
+
+        boolean hasFormerCommitted = tryCommit("former", formerNode, formerRun, group.nodes[1]);
+        boolean hasLaterCommitted = tryCommit("later", group.nodes[0], laterRun, group.nodes[2]);
+        assertThat(List.of(hasFormerCommitted, hasLaterCommitted))
+                .as("whether the former and the later process each commit with one peer")
+                .containsExactly(false, true);
+
+        values.add("later");
+        formerServer.shutdownNow();
+        formerNode.context().close();
+        for (int index = 0; index < 9; index++) {
+            restoreLink(group.nodes[index / 3], index % 3);
+        }
+        group.checkReplication(values);
+    }
+
+    /** Returns false once {@code run} has ended. The next run waits for the peer that its process cannot reach. */
+    private static boolean tryCommit(String value, Node node, RatisMember run, Node peer) {
+        AWAIT.alias("the commit of " + value + ", or the end of the run")
+                .until(() -> !run.equals(findRun(node))
+                        || Stream.of(node, peer)
+                                .anyMatch(candidate -> candidate.member().isLeader()
+                                        && candidate
+                                                .member()
+                                                .proposeEntry(ByteString.copyFromUtf8(value))
+                                                .handle((_, failure) -> failure == null)
+                                                .join()));
+        return run.equals(findRun(node));
+    }
+
+    private static RatisMember findRun(Node node) {
+        return ((GroupSupervisor) node.member()).findMember();
+    }
+
+    /** No node listens at the last address. */
+    private void cutLink(Node caller, int recipientIndex) {
+        caller.context().redirectChannel(group.addresses.get(recipientIndex), group.addresses.get(5));
+    }
+
+    private void restoreLink(Node caller, int recipientIndex) {
+        caller.context().redirectChannel(group.addresses.get(recipientIndex), group.addresses.get(recipientIndex));
+    }
+}

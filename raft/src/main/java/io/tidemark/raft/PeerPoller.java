@@ -164,11 +164,13 @@ final class PeerPoller implements Runnable {
             if (shouldWarn) {
                 sinceWarning.reset().start();
             }
+            boolean hasFailure = false;
             for (String address : Sets.difference(guard.listPendingMembers(), lostPeers)) {
                 if (membership.getLatest().getVersion() != polled.getVersion()) {
                     return false;
                 }
                 String failure = pollPeer(address, polled);
+                hasFailure |= failure != null;
                 if (failure != null && shouldWarn) {
                     LOG.warn("{} cannot rejoin until {} {}", polled.getGroupName(), address, failure);
                 }
@@ -176,7 +178,7 @@ final class PeerPoller implements Runnable {
             if (lostPeers.containsAll(guard.listPendingMembers())) {
                 return pollLostPeers(lostPeers, polled);
             }
-            Thread.sleep(RECOVERY_INTERVAL);
+            Thread.sleep(hasFailure ? RECOVERY_INTERVAL : Duration.ZERO);
         }
     }
 
@@ -241,10 +243,15 @@ final class PeerPoller implements Runnable {
         } catch (IOException failure) {
             return "replies to the latest process (" + failure.getMessage() + ")";
         }
-        repliedGenerationsByPeer.put(address, status.getGenerations().getSenderGeneration());
+        List<String> electablePeers = listPeers(polled, Memberships.ELECTABLE);
+        boolean isLost = !electablePeers.contains(address);
+        boolean isFirstReply = repliedGenerationsByPeer.put(address, status.getGenerations().getSenderGeneration()) == null;
+        if (isFirstReply && !isLost) {
+            // Until now, another process of this member could start with the other peers, if the operator excluded this one.
+            guard.expectMembersAgain(electablePeers.stream().filter(repliedGenerationsByPeer::containsKey).toList());
+        }
         guard.expectMembersAgain(takeRestartedPeers());
         // No leader calls a lost member, so none would ever reach the term of an election that it began in vain.
-        boolean isLost = !listPeers(polled, Memberships.ELECTABLE).contains(address);
         guard.recordStatus(
                 address,
                 isLost ? status.toBuilder().setTerm(status.getLastEntryTerm()).build() : status,

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Member 0 has two processes. Both peers restart, and each resolves its address to another of the two. */
+/** Member 0 has two processes. Both peers restart and reach the former one. Then one of them reaches the later one. */
 class SplitAddressTest {
     @TempDir
     Path root;
@@ -67,41 +67,38 @@ class SplitAddressTest {
     @ParameterizedTest
     @ValueSource(ints = {-1, 1, 2})
     void atMostOneProcessCommitsAfterBothPeersRestart(int emptiedIndex) throws IOException {
-        RatisMember formerRun = findRun(formerNode);
         RatisMember laterRun = findRun(group.nodes[0]);
+        cutLink(group.nodes[0], 1);
+        cutLink(group.nodes[0], 2);
         group.stopNode(1);
         group.stopNode(2);
         if (emptiedIndex >= 0) {
             group.deleteDisk(emptiedIndex);
         }
-        cutLink(group.nodes[0], 1);
-        cutLink(group.nodes[0], 2);
-        // The peers exchange their statuses before either reaches a process of member 0.
-        group.contextListener = context -> context.redirectChannel(group.addresses.get(0), group.addresses.get(5));
+        group.contextListener =
+                context -> context.redirectChannel(group.addresses.get(0), "127.0.0.1:" + formerServer.getPort());
         group.startNode(1);
         group.startNode(2);
-        group.contextListener = _ -> {};
-        AWAIT.alias("the peers' replies to each other")
-                .until(() -> Stream.of(1, 2)
-                        .allMatch(index -> group.getRatisMember(index)
-                                .getGuard()
-                                .listPendingMembers()
-                                .equals(Set.of(group.addresses.get(0)))));
+        restoreLink(formerNode, 1);
+        restoreLink(formerNode, 2);
+        AWAIT.alias("a group with the former process")
+                .until(() -> Stream.of(formerNode, group.nodes[1], group.nodes[2])
+                        .map(SplitAddressTest::findRun)
+                        .allMatch(run -> run != null && run.buildReport().getIsLive()));
+
+        cutLink(formerNode, 2);
         cutLink(group.nodes[1], 2);
         cutLink(group.nodes[2], 1);
-
-        group.nodes[1].context().redirectChannel(group.addresses.get(0), "127.0.0.1:" + formerServer.getPort());
-        restoreLink(formerNode, 1);
+        cutLink(group.nodes[2], 0);
+        assertThat(tryCommit("former", formerNode, findRun(formerNode), group.nodes[1]))
+                .isTrue();
         restoreLink(group.nodes[2], 0);
         restoreLink(group.nodes[0], 2);
 
-        boolean hasFormerCommitted = tryCommit("former", formerNode, formerRun, group.nodes[1]);
-        boolean hasLaterCommitted = tryCommit("later", group.nodes[0], laterRun, group.nodes[2]);
-        assertThat(List.of(hasFormerCommitted, hasLaterCommitted))
-                .as("whether the former and the later process each commit with one peer")
-                .containsExactly(false, true);
-
-        values.add("later");
+        assertThat(tryCommit("later", group.nodes[0], laterRun, group.nodes[2]))
+                .as("whether the other process commits too, with the other peer")
+                .isFalse();
+        values.add("former");
         formerServer.shutdownNow();
         formerNode.context().close();
         for (int index = 0; index < 9; index++) {

@@ -175,6 +175,27 @@ class SupersededRunTest {
         group.checkReplication(values);
     }
 
+    /** Meanwhile another process of the member may have started with the first peer, after an exclusion of the second. */
+    @Test
+    void waitingRunAsksTheFirstPeerAgainAfterTheSecondHasReplied() throws IOException {
+        String first = group.addresses.get(1);
+        String second = group.addresses.get(2);
+        String unusedAddress = group.addresses.get(5);
+        group.stopNode(0);
+        group.contextListener = context -> context.redirectChannel(second, unusedAddress);
+        group.startNode(0);
+        RecoveryGuard guard = group.getRatisMember(0).getGuard();
+        AWAIT.alias("the reply of node 1").until(() -> guard.listPendingMembers().equals(Set.of(second)));
+
+        group.nodes[0].context().redirectChannel(first, unusedAddress);
+        group.nodes[0].context().redirectChannel(second, second);
+
+        AWAIT.alias("the reply of node 2").until(() -> !guard.listPendingMembers().contains(second));
+        assertThat(guard.listPendingMembers()).containsExactly(first);
+        group.nodes[0].context().redirectChannel(first, first);
+        group.checkReplication(values);
+    }
+
     private boolean isStoredBySecondProcess(String value) throws IOException {
         List<String> storedValues = new ArrayList<>();
         for (StoredSegment segment : StoredRaftLog.listSegments(root.resolve("second-machine/raft/test"))) {

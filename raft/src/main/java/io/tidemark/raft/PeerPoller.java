@@ -245,10 +245,14 @@ final class PeerPoller implements Runnable {
         }
         List<String> electablePeers = listPeers(polled, Memberships.ELECTABLE);
         boolean isLost = !electablePeers.contains(address);
-        boolean isFirstReply = repliedGenerationsByPeer.put(address, status.getGenerations().getSenderGeneration()) == null;
+        boolean isFirstReply =
+                repliedGenerationsByPeer.put(address, status.getGenerations().getSenderGeneration()) == null;
         if (isFirstReply && !isLost) {
-            // Until now, another process of this member could start with the other peers, if the operator excluded this one.
-            guard.expectMembersAgain(electablePeers.stream().filter(repliedGenerationsByPeer::containsKey).toList());
+            // Until now, another process of this member could start with the other peers, if the operator excluded this
+            // one.
+            guard.expectMembersAgain(electablePeers.stream()
+                    .filter(repliedGenerationsByPeer::containsKey)
+                    .toList());
         }
         guard.expectMembersAgain(takeRestartedPeers());
         // No leader calls a lost member, so none would ever reach the term of an election that it began in vain.

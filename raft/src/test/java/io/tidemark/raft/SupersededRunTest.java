@@ -185,12 +185,14 @@ class SupersededRunTest {
         group.contextListener = context -> context.redirectChannel(second, unusedAddress);
         group.startNode(0);
         RecoveryGuard guard = group.getRatisMember(0).getGuard();
-        AWAIT.alias("the reply of node 1").until(() -> guard.listPendingMembers().equals(Set.of(second)));
+        AWAIT.alias("the reply of node 1")
+                .until(() -> guard.listPendingMembers().equals(Set.of(second)));
 
         group.nodes[0].context().redirectChannel(first, unusedAddress);
         group.nodes[0].context().redirectChannel(second, second);
 
-        AWAIT.alias("the reply of node 2").until(() -> !guard.listPendingMembers().contains(second));
+        AWAIT.alias("the reply of node 2")
+                .until(() -> !guard.listPendingMembers().contains(second));
         assertThat(guard.listPendingMembers()).containsExactly(first);
         group.nodes[0].context().redirectChannel(first, first);
         group.checkReplication(values);

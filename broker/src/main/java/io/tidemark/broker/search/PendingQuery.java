@@ -56,6 +56,7 @@ final class PendingQuery {
         ReaderResponse result = mergeParts(parts.join());
         read.getPermit().recordLoad(result.getLoad(), earlierLoad);
         read.getStageListener().recordDuration(getStage(), arrivalNanos - startNanos);
+        read.checkFreshness(scope);
         if (hasFailed(result, ErrorCode.PAYLOAD_TOO_LARGE)) {
             result = awaitLargeResult();
         }

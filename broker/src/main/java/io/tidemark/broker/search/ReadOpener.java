@@ -15,6 +15,7 @@ import io.tidemark.broker.admission.ReadClass;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.snapshot.SnapshotRequest;
 import io.tidemark.broker.snapshot.SnapshotSelector;
+import io.tidemark.broker.snapshot.StaleSnapshotException;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.route.OutageDiagnosis;
@@ -22,6 +23,7 @@ import io.tidemark.query.route.ReaderPool;
 import io.tidemark.query.tree.QueryTree;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -57,13 +59,16 @@ public final class ReadOpener {
 
     /**
      * Runs {@code attempt}, which opens its own read, again if it failed because of a drop that this broker's view lacks:
-     * a reader knew of the drop, or the request is for a new collection of this name with other settings.
+     * a reader knew of the drop, or the request is for a new collection of this name with other settings. Also runs it again, at
+     * most once, if its snapshot proves to be stale.
      */
     <T> T retryAfterDrop(String name, Deadline deadline, Supplier<T> attempt) {
         while (true) {
             Collection known = view.findCollection(name);
             try {
                 return attempt.get();
+            } catch (StaleSnapshotException _) {
+                // The next snapshot needs a newer proof.
             } catch (TidemarkException e) {
                 boolean isInvalid = e.getCode() == ErrorCode.INVALID_REQUEST;
                 if (known == null && !isInvalid) {
@@ -104,6 +109,7 @@ public final class ReadOpener {
             Collection collection = collections.getCollection(name, deadline);
             BitSet partitions = partitionSelector.apply(collection);
             long startNanos = System.nanoTime();
+            Consumer<BatchScope> freshnessCheck = selector.createFreshnessCheck(snapshot, deadline);
             // Selection comes first, so that a read that waits for a slow partition holds no permit.
             long snapshotTs = selector.selectSnapshot(snapshot, collection, lanes, partitions, deadline);
             if (!collections.isCurrent(collection)) {
@@ -138,6 +144,7 @@ public final class ReadOpener {
                     partitions,
                     snapshotTs,
                     snapshot.exactTs().isPresent(),
+                    freshnessCheck,
                     deadline,
                     permit);
         }

@@ -55,6 +55,7 @@ final class SnapshotRead implements AutoCloseable {
     private final ResponseSizeLimit sizeLimit;
     private final List<ResultReservation> resultReservations = new ArrayList<>();
     private final List<PendingQuery> startedQueries = new ArrayList<>();
+    private Consumer<BatchScope> freshnessCheck;
 
     SnapshotRead(
             Context context,
@@ -62,6 +63,7 @@ final class SnapshotRead implements AutoCloseable {
             BitSet partitions,
             long snapshotTs,
             boolean isSnapshotExact,
+            Consumer<BatchScope> freshnessCheck,
             Deadline deadline,
             Permit permit) {
         this.context = context;
@@ -69,6 +71,7 @@ final class SnapshotRead implements AutoCloseable {
         this.partitions = partitions;
         this.snapshotTs = snapshotTs;
         this.isSnapshotExact = isSnapshotExact;
+        this.freshnessCheck = freshnessCheck;
         this.deadline = deadline;
         this.permit = permit;
         sizeLimit = new ResponseSizeLimit(context.largeResponsePermits, collection.getId());
@@ -93,6 +96,12 @@ final class SnapshotRead implements AutoCloseable {
     /** Returns false if the broker selected the snapshot. */
     boolean isSnapshotExact() {
         return isSnapshotExact;
+    }
+
+    /** Call this with each result. Only the first is checked, because the read has had no effect before it. */
+    void checkFreshness(BatchScope scope) {
+        freshnessCheck.accept(scope);
+        freshnessCheck = _ -> {};
     }
 
     Deadline getDeadline() {

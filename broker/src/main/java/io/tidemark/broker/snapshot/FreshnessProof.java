@@ -15,11 +15,14 @@ import java.util.stream.Stream;
  * acknowledged before t. A broker that is paused or cut off gets no new proofs, and so refuses by itself.
  *
  * <p>The monotonic clock stops while the machine is suspended, so a proof also ages by any change of the wall clock against it.
+ * If both clocks stop, only the other nodes' timestamps show it; see {@link #confirmSnapshot}.
  */
 public final class FreshnessProof {
     public static final long NO_PROOF = Long.MAX_VALUE;
     /** The contract's 2 s, less a margin for clock rate error. */
     private static final long MAX_STALENESS_NANOS = Duration.ofMillis(1_950).toNanos();
+    /** Above the age of any valid proof, so that a reader's lag alone never exceeds it. */
+    private static final long MAX_SNAPSHOT_AGE_MICROS = 2_000_000;
     /** A slower reply may have been delayed after its cut, so it says little about the current timestamp. */
     private static final long MAX_CLOCK_ROUND_TRIP_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -28,6 +31,9 @@ public final class FreshnessProof {
     private final InstantSource wallClock;
     private final TimestampWaiters waiters = new TimestampWaiters();
     private volatile List<Proof> proofs = List.of();
+    /** A proof that was requested earlier holds only for the reads that had arrived by then. */
+    private volatile long revocationNanos;
+
     private volatile long clockOffsetMicros;
     private volatile long runningOffsetMicros;
 
@@ -39,6 +45,7 @@ public final class FreshnessProof {
         this.controller = controller;
         this.ticker = ticker;
         this.wallClock = wallClock;
+        revocationNanos = ticker.read();
         setClock(controller.getView().getLatestCut().getTs());
     }
 
@@ -56,11 +63,37 @@ public final class FreshnessProof {
         long nowWallMs = wallClock.millis();
         long freshTs = NO_PROOF;
         for (Proof proof : proofs) {
-            if (proof.isValidAt(arrivalNanos, nowNanos, nowWallMs)) {
+            if (proof.isValidAt(arrivalNanos, nowNanos, nowWallMs, revocationNanos)) {
                 freshTs = Math.min(freshTs, proof.cutTs());
             }
         }
         return freshTs;
+    }
+
+    /**
+     * Returns false, and revokes the proofs, if {@code snapshotTs} was too old at the read's arrival by the cluster's own clock.
+     *
+     * @param observedTs a timestamp that another node has reached by now
+     */
+    boolean confirmSnapshot(long snapshotTs, long observedTs, long arrivalNanos) {
+        long nowNanos = ticker.read();
+        if (observedTs - TimeUnit.NANOSECONDS.toMicros(nowNanos - arrivalNanos) - snapshotTs
+                <= MAX_SNAPSHOT_AGE_MICROS) {
+            return true;
+        }
+        synchronized (this) {
+            if (hasRevocationSince(arrivalNanos)) {
+                return false;
+            }
+            revocationNanos = ticker.read() + 1;
+        }
+        requestProof();
+        return false;
+    }
+
+    /** Returns true if a read that arrived then gets only proofs that were requested later, which depend on no clock. */
+    boolean hasRevocationSince(long arrivalNanos) {
+        return revocationNanos - arrivalNanos > 0;
     }
 
     /** Returns true if a cut that was requested after the arrival lies below {@code ts}, so no earlier response had it. */
@@ -91,7 +124,8 @@ public final class FreshnessProof {
         long nowWallMs = wallClock.millis();
         // A read that arrived earlier and loses its proof here uses a newer one, which is stricter.
         proofs = Stream.concat(
-                        proofs.stream().filter(older -> older.isValidAt(nowNanos, nowNanos, nowWallMs)),
+                        proofs.stream()
+                                .filter(older -> older.isValidAt(nowNanos, nowNanos, nowWallMs, revocationNanos)),
                         Stream.of(proof))
                 .toList();
         if (nowNanos - proof.requestNanos() < MAX_CLOCK_ROUND_TRIP_NANOS) {
@@ -112,10 +146,12 @@ public final class FreshnessProof {
 
     private record Proof(long requestNanos, long requestWallMs, long cutTs) {
         /** A proof that was requested after the arrival needs no clock, so a wall clock costs a read at most one refresh. */
-        boolean isValidAt(long arrivalNanos, long nowNanos, long nowWallMs) {
+        boolean isValidAt(long arrivalNanos, long nowNanos, long nowWallMs, long revocationNanos) {
             long ageNanos = arrivalNanos - requestNanos;
             long stepMs = nowWallMs - requestWallMs - TimeUnit.NANOSECONDS.toMillis(nowNanos - requestNanos);
-            return ageNanos < 0 || TimeUnit.MILLISECONDS.toNanos(Math.abs(stepMs)) < MAX_STALENESS_NANOS - ageNanos;
+            return ageNanos < 0
+                    || (requestNanos - revocationNanos >= 0
+                            && TimeUnit.MILLISECONDS.toNanos(Math.abs(stepMs)) < MAX_STALENESS_NANOS - ageNanos);
         }
     }
 }

@@ -9,6 +9,7 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.broker.admission.RollbackGate;
 import io.tidemark.query.Deadline;
+import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.route.PartitionReplicas;
 import io.tidemark.query.route.ReaderPool;
 import io.tidemark.query.route.TimestampWaiters;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Picks a timestamp that the needed partitions can serve now. See {@code journal/snapshot-selection.md}. */
@@ -101,6 +103,26 @@ public final class SnapshotSelector {
                     new Selection(collection.getId(), lanes, partitions, snapshotTs, System.nanoTime() + REUSE_NANOS));
         }
         return snapshotTs;
+    }
+
+    /**
+     * Returns the check for a read's first result, which throws {@link StaleSnapshotException}. The readers' progress precedes their
+     * results, so it shows a stop of this broker's clocks. Call this before {@link #selectSnapshot}. A repeated read passes.
+     */
+    public Consumer<BatchScope> createFreshnessCheck(SnapshotRequest request, Deadline deadline) {
+        if (request.exactTs().isPresent() || freshness.hasRevocationSince(deadline.arrivalNanos())) {
+            return _ -> {};
+        }
+        return scope -> {
+            long observedTs = Math.max(
+                    view.getLatestCut().getTs(),
+                    readers.getReplicas(
+                                    scope.lane(), Math.max(0, scope.partitions().nextSetBit(0)))
+                            .getReportedTs());
+            if (!freshness.confirmSnapshot(scope.snapshotTs(), observedTs, deadline.arrivalNanos())) {
+                throw new StaleSnapshotException();
+            }
+        };
     }
 
     private List<PartitionReplicas> listReplicas(List<Lane> lanes, BitSet partitions) {

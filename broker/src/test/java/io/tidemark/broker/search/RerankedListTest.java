@@ -79,6 +79,7 @@ class RerankedListTest {
                 new BitSet(),
                 1,
                 /* isSnapshotExact= */ false,
+                _ -> {},
                 deadline,
                 null);
         SearchRequest request = ReadParser.parseSearch("{\"query\": \"a\", \"collapse\": \"tags\"}".getBytes(UTF_8));

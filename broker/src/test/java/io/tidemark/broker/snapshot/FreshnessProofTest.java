@@ -3,6 +3,7 @@ package io.tidemark.broker.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.FakeController;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
@@ -72,6 +73,45 @@ class FreshnessProofTest {
         wallClockOffsetSeconds = 3_600;
 
         assertThat(proof.getFreshTs(arrivalNanos)).isEqualTo(writeTs);
+    }
+
+    @Test
+    void laggingSnapshotIsConfirmedWhileTheClocksRun() {
+        long proofTs = controller.advanceTimestamp(1);
+        proof.requestProof();
+        long arrivalNanos = TimeUnit.MILLISECONDS.toNanos(1_949);
+        nowNanos = TimeUnit.SECONDS.toNanos(30);
+
+        assertThat(proof.confirmSnapshot(proofTs, proofTs + 30_000_000, arrivalNanos))
+                .isTrue();
+        assertThat(proof.getFreshTs(arrivalNanos)).isEqualTo(proofTs);
+    }
+
+    @Test
+    void laterTimestampOfAnotherNodeRevokesTheProofs() {
+        nanosPerRead = 1;
+        long proofTs = controller.advanceTimestamp(1);
+        proof.requestProof();
+        long laterTs = controller.advanceTimestamp(2_100_000);
+        long arrivalNanos = nowNanos;
+
+        assertThat(proof.confirmSnapshot(proofTs, laterTs, arrivalNanos)).isFalse();
+        assertThat(proof.hasRevocationSince(arrivalNanos)).isTrue();
+        assertThat(proof.getFreshTs(arrivalNanos)).isEqualTo(laterTs);
+        assertThat(proof.getFreshTs(nowNanos)).isEqualTo(laterTs);
+    }
+
+    /** The readers are on the broker's machine, so they report no later timestamp either. */
+    @Test
+    @ExpectedFailure(bug = "n16_stopped_clocks_answer_stale", message = "the snapshot from before the stop")
+    void brokerThatIsStoppedWithItsReadersRefusesItsOldSnapshot() {
+        long snapshotTs = controller.advanceTimestamp(1);
+        proof.requestProof();
+        controller.advanceTimestamp(60_000_000);
+
+        assertThat(proof.getFreshTs(nowNanos) <= snapshotTs && proof.confirmSnapshot(snapshotTs, snapshotTs, nowNanos))
+                .as("whether the snapshot from before the stop is served")
+                .isFalse();
     }
 
     @Test

@@ -1,0 +1,18 @@
+# A broker whose clocks had stopped answered stale
+
+**Status: partly fixed.** `n16_stopped_clocks_answer_stale`, **found by** the authors of the manual. A hypervisor can stop a machine so that neither of its clocks shows it. The broker then took its last proof for fresh,
+and answered at a snapshot from before the stop.
+
+**Cause.** A proof aged only by the broker's own clocks.
+
+**Fix.** Timestamps are microseconds, and a reader's progress precedes its results on their stream. With a read's first result, the broker takes the later of its view's cut and the progress of the first queried partition,
+and subtracts the time since the read arrived. If that is over 2 s above the snapshot, it revokes its proofs, requests a new one, and repeats the read. The repetition has a proof from after its arrival, so it is not checked again.
+
+**Why lag refuses nothing more.** A valid proof is less than 1.95 s old at the arrival, and the snapshot is at or above its cut. The check thus fails only if the timestamps have run faster than the broker's clock.
+
+**Cost.** A jump of the timestamps, as at a skip or after a restore, repeats the reads in flight. Each then waits for a new cut, and for its readers to apply it. No protocol changes. It was not timed.
+
+**What remains.** The check sees nothing if that partition's readers were stopped too, or lag as far, and no cut has arrived yet. [Only a round trip to the controllers](limits-of-clocks-and-copies.md) would show that.
+
+**Tests.** `StoppedClocksTest` failed in all four cases without the fix. Its fake controller shares the broker's view, so it does not show the readers' progress as the only evidence. No real machine was stopped.
+`FreshnessProofTest.laggingSnapshotIsConfirmedWhileTheClocksRun` has the lag, and `brokerThatIsStoppedWithItsReadersRefusesItsOldSnapshot` is expected to fail.

@@ -43,6 +43,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     /** Lets a client finish a request that it has begun, because a reset would discard the refusal. */
     private static final long REFUSAL_LINGER_MS = 500;
 
+    /** A request that the client could not send while the socket was full has arrived by then. */
+    private static final long BACKLOG_ARRIVAL_MS = 1_000;
+
     enum State {
         /** Waits for the head of a request. */
         IDLE,
@@ -67,7 +70,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private @Nullable HttpRequest unstartedHead;
     /** The {@link PauseDetector}'s baseline for the latest request. */
     private long pauseBaselineNanos;
-    /** True if the previous request was answered while the socket was not polled. The next one then keeps its baseline. */
+    /** True if the previous request was answered while the socket was not polled. A request that follows at once then keeps its baseline. */
     private boolean keepsPauseBaseline;
     /** True once a request has arrived before the previous one was answered. Read by the requests' threads. */
     private volatile boolean hasPipelined;
@@ -238,6 +241,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 body = null;
                 isAnswered = false;
                 responseBytes.set(0);
+                if (keepsPauseBaseline) {
+                    scheduleBaselineRelease();
+                }
                 decoder.resumeDecoding(channel.pipeline().context(decoder));
             }
         }
@@ -249,6 +255,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 current.endInput();
             }
         }
+    }
+
+    /** If no request follows while the socket is polled, none has waited behind the previous one. */
+    private void scheduleBaselineRelease() {
+        long idleBytes = transferredBytes.get();
+        var _ = loop.schedule(
+                () -> {
+                    if (transferredBytes.get() == idleBytes) {
+                        keepsPauseBaseline = false;
+                    }
+                },
+                BACKLOG_ARRIVAL_MS,
+                TimeUnit.MILLISECONDS);
     }
 
     @Override

@@ -70,6 +70,23 @@ class PipelinedChangeTest extends HttpServerFixture {
         }
     }
 
+    /** The unread body fills its buffer, so the socket is not polled when the refusal is sent. */
+    @Test
+    void anIdleConnectionDoesNotInheritAPauseAfterARefusedUpload() throws Exception {
+        int bodyBytes = 1 << 20;
+        Socket socket = sendText(CHANGE.replace("\r\n\r\n", "\r\nContent-Length: " + bodyBytes + "\r\n\r\n")
+                        .replace("indexing", "indexing?unknown=1")
+                + " ".repeat(bodyBytes));
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 400");
+        Thread.sleep(DRAIN_DURATION.dividedBy(2));
+        suspendedMs.addAndGet(15_000);
+        Thread.sleep(DRAIN_DURATION.multipliedBy(3));
+
+        socket.getOutputStream().write(CHANGE.getBytes(UTF_8));
+
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+    }
+
     /** The first chunk fills the body's buffer, and the same read of the socket completes the body. */
     @Test
     void anIdleConnectionDoesNotInheritAPauseAfterAFullBuffer() throws Exception {

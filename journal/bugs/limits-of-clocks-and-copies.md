@@ -16,4 +16,13 @@ right index, term and checksum. Only a comparison of the members' states could s
 a comparison would need a list of the fields that must be equal. A wrong list would make a valid member discard its state, and if the diverged member has led, the majority may have copied it. The changelog's advice, to
 empty a controller that may have diverged, has the same effect without that risk.
 
-**Tests.** `ClockFailoverTest.aRestoreWithARebootAndASlowWallClockRepeatsNoTimestamp` and `cursorsAgeThroughAnOutageWithAReboot` are expected to fail. The other four have none.
+**Tests.** All are expected to fail.
+
+| Bug | Test |
+|---|---|
+| `n8_controller_loss_loses_unflushed_writes` | `ClusterIdentityTest.recoveryWithoutTheControllersKeepsAnUnflushedWrite` |
+| `n13_copied_disks_are_the_same_cluster` | `StoreOwnershipTest.aCopyOfTheControllersDoesNotShareTheStoreOfTheRunningOriginal` |
+| `n14_diverged_controller_is_not_detected` | `SnapshotContinuityTest.memberWithADivergedSnapshotGetsTheStateOfTheOthers`, with a list as the state machine |
+| N16 | `FreshnessProofTest.brokerThatIsStoppedWithItsReadersRefusesItsOldSnapshot` |
+| N17 | `ClockFailoverTest.aRestoreWithARebootAndASlowWallClockRepeatsNoTimestamp` |
+| N21 | `ClockFailoverTest.cursorsAgeThroughAnOutageWithAReboot` |

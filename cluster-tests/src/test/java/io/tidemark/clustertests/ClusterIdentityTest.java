@@ -28,6 +28,7 @@ import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
 import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -83,6 +84,8 @@ class ClusterIdentityTest {
         try (ManagedCluster foreign = ManagedCluster.start(launcher, foreignDirectory, OPTIONS, List.of());
                 TidemarkClient foreignClient = new TidemarkClient(foreign.getBrokers())) {
             writeForeignData(foreignClient);
+            foreign.killNode("indexer-0");
+            foreignClient.write("articles", WriteRequest.ofUpserts(List.of(new Document("unflushed", "refund"))));
         }
         cluster = ManagedCluster.start(launcher, directory.resolve("own"), OPTIONS, List.of());
         client = new TidemarkClient(cluster.getBrokers());
@@ -316,6 +319,27 @@ class ClusterIdentityTest {
                         .errors())
                 .contains("exists in the target cluster");
         verifyRecoveryFromASlowCopy(store, broker);
+    }
+
+    /** The foreign log shards have the write, but only that cluster's controllers knew whether it had committed. */
+    @Test
+    @ExpectedFailure(bug = "n8_controller_loss_loses_unflushed_writes", message = "the recovered ids")
+    void recoveryWithoutTheControllersKeepsAnUnflushedWrite() {
+        CommandResult.runCommand(
+                        cluster.getBrokers().getFirst(),
+                        "recover",
+                        "--object-store=" + foreignDirectory.resolve("objects"),
+                        "--collection=articles",
+                        "--replace")
+                .requireSuccess();
+        List<String> ids = new ArrayList<>();
+        for (ScanResponse page : client.scanPages("articles", ScanRequest.DEFAULT)) {
+            page.documents().forEach(document -> ids.add(document.id()));
+        }
+        client.deleteCollection("articles");
+
+        assertThat(ids).contains("d0");
+        assertThat(ids).as("the recovered ids").contains("unflushed");
     }
 
     /** The copy's newest backup names segments that it lacks. */

@@ -3,6 +3,7 @@ package io.tidemark.raft;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,6 +102,24 @@ class SnapshotContinuityTest {
         }
         group.startNode(0);
         checkReplication();
+    }
+
+    /** Release 0.4.0 applied stale entries, and a compaction has deleted them. The snapshot has a valid index, term and checksum. */
+    @Test
+    @ExpectedFailure(bug = "n14_diverged_controller_is_not_detected", message = "the state of the diverged member")
+    void memberWithADivergedSnapshotGetsTheStateOfTheOthers() throws IOException {
+        int diverged = (group.waitForLeader() + 1) % 3;
+        group.nodes[diverged].state().values.addFirst("uncommitted");
+        group.compactLog(diverged);
+        group.stopNode(diverged);
+
+        group.startNode(diverged);
+        group.appendValue("later");
+
+        RaftGroupFixture.AWAIT.until(() -> group.nodes[diverged].state().values.contains("later"));
+        assertThat(group.nodes[diverged].state().values)
+                .as("the state of the diverged member")
+                .doesNotContain("uncommitted");
     }
 
     private void checkRebuildFrom(int leader) throws IOException {

@@ -35,6 +35,7 @@ import io.tidemark.node.Settings;
 import io.tidemark.raft.RatisHost;
 import io.tidemark.storage.BackupMarker;
 import io.tidemark.storage.ObjectStore;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.ReservedPorts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,6 +43,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +99,30 @@ class StoreOwnershipTest {
         Callable<ObjectStore> second = () -> openForWriting(own, directory.resolve("mistyped"));
 
         assertThat(countSuccesses(List.of(first, second, first, second))).isEqualTo(2);
+    }
+
+    /** The copy has the original's cluster id. Each would delete the other's segments as garbage. */
+    @Test
+    @ExpectedFailure(bug = "n13_copied_disks_are_the_same_cluster", message = "the clusters that may write")
+    void aCopyOfTheControllersDoesNotShareTheStoreOfTheRunningOriginal() throws Exception {
+        putObject(openForWriting(own, store));
+        stopClusters();
+        resources.clear();
+        Path original = directory.resolve("own");
+        try (Stream<Path> paths = Files.walk(original)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, directory.resolve("copy").resolve(original.relativize(path)));
+            }
+        }
+        List<Callable<ObjectStore>> claims = new ArrayList<>();
+        for (String name : List.of("own", "copy")) {
+            // Each start has another port, and machines with the same names would not.
+            Files.deleteIfExists(directory.resolve(name).resolve("raft/controller.members"));
+            ControllerClient cluster = startCluster(name);
+            claims.add(() -> openForWriting(cluster, store));
+        }
+
+        assertThat(countSuccesses(claims)).as("the clusters that may write").isLessThan(2);
     }
 
     @Test
@@ -408,7 +434,7 @@ class StoreOwnershipTest {
     private ControllerClient startCluster(String name) throws IOException {
         int port = ReservedPorts.reservePort();
         NodeContext context = new NodeContext(
-                createConfig(Role.CONTROLLER, Files.createDirectory(directory.resolve(name)), port, store));
+                createConfig(Role.CONTROLLER, Files.createDirectories(directory.resolve(name)), port, store));
         resources.push(context);
         resources.push(ControllerServer.start(context, new RatisHost(context, _ -> {})));
         RemoteControllerClient client = RemoteControllerClient.connect(context);

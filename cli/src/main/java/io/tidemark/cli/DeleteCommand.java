@@ -84,13 +84,32 @@ public final class DeleteCommand implements Callable<Integer> {
                 return 0;
             }
             deleteMatches(client, search.withLimit(PAGE_SIZE), info.identityTs());
-        }
-        output.println("Deleted " + deletedCount + " documents from " + collection + " through timestamp " + latestTs);
-        if (keptCount > 0) {
-            output.println("Kept " + keptCount
-                    + " that changed meanwhile; run the command again to delete those that still match");
+            output.println(
+                    "Deleted " + deletedCount + " documents from " + collection + " through timestamp " + latestTs);
+            if (keptCount > 0) {
+                output.println("Kept " + keptCount
+                        + " that changed meanwhile; run the command again to delete those that still match"
+                        + describeFilterChange(client, search));
+            }
         }
         return 0;
+    }
+
+    /** This run can have deleted the last value of a field or a type, which the next one would take for a mistake. */
+    private String describeFilterChange(TidemarkClient client, SearchRequest search) {
+        try {
+            List<String> fields = client.search(
+                            collection, search.withMinTs(latestTs).withLimit(1))
+                    .unknownFields();
+            return fields.isEmpty()
+                    ? ""
+                    : ", but remove the conditions on " + fields + ", which no document has any more";
+        } catch (TidemarkClientException failure) {
+            return failure.getCode().equals("invalid_request")
+                    ? ", but remove the condition that this run has left without values: "
+                            + failure.getError().message()
+                    : "";
+        }
     }
 
     /** A search that outlasts the snapshot retention or a reindex starts again, without the documents that it has deleted. */

@@ -146,9 +146,15 @@ class ConditionalWriteTest {
         client.write(
                 "tickets",
                 WriteRequest.ofUpserts(IntStream.range(0, 2500)
-                        .mapToObj(i -> new Document("t-" + i, "", Map.of("status", i == 0 ? "open" : "closed")))
+                        .mapToObj(i -> new Document(
+                                "t-" + i,
+                                "",
+                                i == 2 ? Map.of("spam", true) : Map.of("status", i == 0 ? "open" : "closed")))
                         .toList()));
-        String[] arguments = {"--collection=tickets", "--filter={\"field\": \"status\", \"eq\": \"closed\"}"};
+        String[] arguments = {
+            "--collection=tickets",
+            "--filter={\"or\": [{\"field\": \"status\", \"eq\": \"closed\"}, {\"field\": \"spam\", \"eq\": true}]}"
+        };
         assertThat(CommandResult.runCommand(cluster.getBrokers().getFirst(), "delete --dry-run", arguments)
                         .requireSuccess())
                 .startsWith("2499 documents match");
@@ -166,7 +172,7 @@ class ConditionalWriteTest {
         try {
             URI url = URI.create("http://127.0.0.1:" + proxy.getAddress().getPort());
             assertThat(CommandResult.runCommand(url, "delete", arguments).requireSuccess())
-                    .contains("Deleted 2498 documents", "Kept 1 that changed");
+                    .contains("Deleted 2498 documents", "Kept 1 that changed", "remove the conditions on [spam]");
         } finally {
             proxy.stop(0);
         }

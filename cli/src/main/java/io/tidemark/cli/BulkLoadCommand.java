@@ -95,7 +95,9 @@ public final class BulkLoadCommand implements Callable<Integer> {
                     .map(file -> closer.register(new ImportInput(file, System.in)))
                     .toList();
             FileInput input = new FileInput(
-                    inputs, inputOptions.createReader(inputs), inputOptions.createImportOptions(collection, null));
+                    inputs,
+                    inputOptions.createReader(inputs, /* isStream= */ false),
+                    inputOptions.createImportOptions(collection, null));
             Supplier<Optional<ReplacedSettings>> predecessor = Suppliers.memoize(this::findPredecessor);
             CollectionSettings settings = input.readSettings(predecessor);
             predecessor

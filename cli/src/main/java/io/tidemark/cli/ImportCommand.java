@@ -75,7 +75,7 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(
             names = "--stream",
             description =
-                    "With --version-column, writes the rows as they arrive instead of checking all of them first.")
+                    "For a pipe that does not end: writes the rows as they arrive, without checking later ones first.")
     private boolean isStream;
 
     @Mixin
@@ -96,7 +96,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     private int importInputs(List<ImportInput> inputs) throws IOException {
-        DocumentReader reader = inputOptions.createReader(inputs);
+        DocumentReader reader = inputOptions.createReader(inputs, isStream);
         PrintWriter errors = spec.commandLine().getErr();
 
         CollectionImport.Options options = inputOptions.createImportOptions(collection, checkpointFile);

@@ -114,9 +114,14 @@ public final class BatchWriter {
         return oldest == null ? added : oldest.getValue();
     }
 
+    /** Waits for the batches in flight, and sends the open ones. Throws {@link ImportException} if an earlier batch failed. */
+    void sendOpenBatches() {
+        queues.forEach(BatchQueue::sendBatch);
+    }
+
     /** Writes the remaining documents and waits for all batches. */
     public void flushBatches() {
-        queues.forEach(BatchQueue::sendBatch);
+        sendOpenBatches();
         awaitSentBatches();
     }
 

@@ -61,6 +61,11 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
     }
 
     @Override
+    public void sendBufferedOperations() {
+        writer.sendOpenBatches();
+    }
+
+    @Override
     public void addOperation(Operation operation) {
         Operation converted = binder.bindOperation(operation);
         if (checkpointedWriter == null) {

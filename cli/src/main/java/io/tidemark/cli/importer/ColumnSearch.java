@@ -33,13 +33,15 @@ final class ColumnSearch {
         }
     }
 
+    private final boolean isStream;
     private final List<String> usedColumns;
     private final List<String> ignoredColumns;
     private final List<String> missingIgnoredColumns;
     private final List<MissingColumn> missingColumns = new ArrayList<>();
     private List<String> firstRowColumns = List.of();
 
-    ColumnSearch(ColumnMapping mapping, List<String> optionalColumns) {
+    ColumnSearch(ColumnMapping mapping, List<String> optionalColumns, boolean isStream) {
+        this.isStream = isStream;
         usedColumns = mapping.listRequiredColumns();
         ignoredColumns = mapping.ignoredColumns();
         missingIgnoredColumns = new ArrayList<>(mapping.ignoredColumns());
@@ -84,6 +86,14 @@ final class ColumnSearch {
     /** Returns why the rows so far must not be imported, or null. A feed may well have no delete and no vector. */
     @Nullable
     ImportException findRefusal() {
+        if (isStream && !isComplete() && !firstRowColumns.isEmpty()) {
+            List<String> names = new ArrayList<>(missingIgnoredColumns);
+            missingColumns.forEach(column -> names.add(column.name));
+            return new ImportException(
+                    "--stream",
+                    "the first row lacks " + names + ", so nothing was imported; it has " + firstRowColumns
+                            + ". Correct each name, or pass it to --optional-column too");
+        }
         if (!missingIgnoredColumns.isEmpty() && !firstRowColumns.isEmpty()) {
             return new ImportException(
                     "--ignore-column",
@@ -109,7 +119,7 @@ final class ColumnSearch {
             firstRowColumns = names;
         }
         removeColumns(names);
-        if (isComplete()) {
+        if (isComplete() || isStream) {
             throw new CancellationException();
         }
         for (MissingColumn column : missingColumns) {

@@ -8,6 +8,7 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ import org.apache.commons.io.input.BOMInputStream;
  */
 public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quoting, boolean hasLiteralRows) {
     private static final int BUFFER_SIZE = 1 << 16;
+    private static final Duration SEND_INTERVAL = Duration.ofSeconds(1);
     private static final int PEEK_LENGTH = 20;
     private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
     private static final byte[] ZIP_MAGIC = {'P', 'K', 3, 4};
@@ -44,7 +46,9 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
     public void readOperations(ImportInput input, OperationSink sink) throws IOException {
         readRows(
                 input.getName(),
-                input.openStream(),
+                input.isRegularFile()
+                        ? input.openStream()
+                        : new PollingInputStream(input.openStream(), SEND_INTERVAL, sink::sendBufferedOperations),
                 input::openVerifiedGzip,
                 row -> sink.addOperation(mapping.mapRow(row)),
                 sink);
@@ -74,9 +78,11 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
      * attribute. A JSON field can first appear in any row, so this reads until it has seen them all.
      *
      * @param optionalColumns the names that are correct even if no row has them
+     * @param isStream whether the input may never end, so that the first row must have all other names
      */
-    public void checkColumns(List<ImportInput> inputs, List<String> optionalColumns) throws IOException {
-        ColumnSearch search = new ColumnSearch(mapping, optionalColumns);
+    public void checkColumns(List<ImportInput> inputs, List<String> optionalColumns, boolean isStream)
+            throws IOException {
+        ColumnSearch search = new ColumnSearch(mapping, optionalColumns, isStream);
         try {
             for (ImportInput input : inputs) {
                 if (!search.isComplete()) {

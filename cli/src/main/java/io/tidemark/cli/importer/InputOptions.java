@@ -104,7 +104,7 @@ public final class InputOptions {
     private Quoting quoting = Quoting.CHECKED;
 
     /** Throws {@link ImportException} if an option names a column that {@code inputs} lack. */
-    public DocumentReader createReader(List<ImportInput> inputs) throws IOException {
+    public DocumentReader createReader(List<ImportInput> inputs, boolean isStream) throws IOException {
         if (!textFields.isEmpty() && !textColumns.isEmpty()) {
             throw new ParameterException(
                     spec.commandLine(),
@@ -122,7 +122,7 @@ public final class InputOptions {
                 ignoredColumns,
                 new FeedColumns(versionColumn, vectorColumn, deletedColumn));
         DocumentReader reader = new DocumentReader(mapping, charset, quoting, hasLiteralRows);
-        reader.checkColumns(inputs, optionalColumns);
+        reader.checkColumns(inputs, optionalColumns, isStream);
         return reader;
     }
 

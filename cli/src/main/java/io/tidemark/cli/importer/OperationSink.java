@@ -6,6 +6,9 @@ import io.tidemark.client.CollectionSettings;
 public interface OperationSink {
     void addOperation(Operation operation);
 
+    /** Starts to write the operations that wait for a full batch. A pipe's reader calls it regularly, because the rest may never come. */
+    default void sendBufferedOperations() {}
+
     /** Receives the settings of an export file, before its operations. */
     default void requireSettings(String fileName, CollectionSettings settings) {}
 }

@@ -114,7 +114,7 @@ class DocumentReaderTest {
                 new ColumnMapping("id", List.of("text"), List.of(), List.of(column), FeedColumns.NONE), UTF_8);
         List<Document> documents = new ArrayList<>();
         try (ImportInput input = new ImportInput("-", new ByteArrayInputStream(content.getBytes(UTF_8)))) {
-            reader.checkColumns(List.of(input), List.of());
+            reader.checkColumns(List.of(input), List.of(), /* isStream= */ false);
             reader.readOperations("file", input.openStream(), operation -> documents.add(operation.document()));
         }
         return documents;

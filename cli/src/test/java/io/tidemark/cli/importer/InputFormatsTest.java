@@ -38,7 +38,7 @@ class InputFormatsTest {
         operations.clear();
         DocumentReader reader = new DocumentReader(mapping, UTF_8, quoting, hasLiteralRows);
         try (ImportInput input = new ImportInput("-", new ByteArrayInputStream(content))) {
-            reader.checkColumns(List.of(input), optionalColumns);
+            reader.checkColumns(List.of(input), optionalColumns, /* isStream= */ false);
             reader.readOperations("file", input.openStream(), operations::add);
         }
         return operations.stream().map(Operation::document).toList();

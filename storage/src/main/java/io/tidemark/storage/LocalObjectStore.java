@@ -228,12 +228,16 @@ final class LocalObjectStore implements ObjectStore {
         return new DeletionFence() {
             @Override
             public void deleteObjects(List<String> keys) throws IOException {
-                deleteFiles(keys, trash::deleteFile);
+                try {
+                    deleteFiles(keys, trash::deleteFile);
+                } finally {
+                    trash.syncDeletions();
+                }
             }
 
             @Override
             public void close() throws IOException {
-                Files.deleteIfExists(trash.path());
+                trash.close();
             }
         };
     }

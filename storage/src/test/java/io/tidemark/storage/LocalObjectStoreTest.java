@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -112,6 +113,36 @@ class LocalObjectStoreTest {
             assertThatThrownBy(() -> fence.deleteObjects(List.of("a"))).hasMessageContaining("rolled back");
         }
         assertThat(store.listKeys("")).containsExactly("a");
+    }
+
+    /** As after {@code rm STORE/*}, which leaves directories. */
+    @Test
+    void aFenceDeletesNothingAfterARollbackThatRemovedOnlyFiles() throws IOException {
+        Path storeDirectory = directory.resolve("store");
+        store.putObjects(Map.of("a", source));
+        try (DeletionFence fence = store.openDeletionFence()) {
+            for (Path path : MoreFiles.listFiles(storeDirectory)) {
+                if (!Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+                    Files.delete(path);
+                }
+            }
+            Files.copy(source, storeDirectory.resolve("a"));
+
+            assertThatThrownBy(() -> fence.deleteObjects(List.of("a"))).hasMessageContaining("rolled back");
+        }
+        assertThat(storeDirectory.toFile().list()).containsExactly("a");
+    }
+
+    @Test
+    void aFileWithTheNameOfATrashDirectoryBlocksNoDeletion() throws IOException {
+        Files.copy(source, directory.resolve("store/_trash-notes"));
+        store.putObjects(Map.of("a", source));
+
+        try (DeletionFence fence = store.openDeletionFence()) {
+            fence.deleteObjects(List.of("a"));
+        }
+
+        assertThat(directory.resolve("store").toFile().list()).containsExactly("_trash-notes");
     }
 
     @Test

@@ -40,6 +40,8 @@ public final class CheckpointWriter {
     private final CheckpointHold hold;
     private final CatalogHistory catalogHistory;
     private final long createdTs;
+    /** For this long, flushes on a full disk can be waiting for the space of other checkpoints. */
+    private final long maxFlushStallMicros;
     /** The timestamp before which checkpoints have expired. */
     private volatile long expiredBeforeTs;
     /** The latest copy of the view, which may be in an upload. Guarded by this. */
@@ -48,6 +50,10 @@ public final class CheckpointWriter {
     private volatile @Nullable Checkpoint written;
     private long writtenTs;
     private boolean isStoreLow;
+    /** The oldest flush of all partitions, and the cut at which this writer first saw it. */
+    private long minFlushedTs = -1;
+
+    private long flushProgressTs;
 
     /** @param backupLocation empty if there is no backup */
     public CheckpointWriter(
@@ -60,6 +66,7 @@ public final class CheckpointWriter {
         this.store = store;
         this.scratchDirectory = scratchDirectory;
         this.hold = new CheckpointHold(store, storeCopyHold);
+        this.maxFlushStallMicros = TimeUnit.MICROSECONDS.convert(storeCopyHold) + RETENTION_MICROS;
         this.catalogHistory = new CatalogHistory(view);
         this.createdTs = view.getLatestCut().getTs();
     }
@@ -149,13 +156,28 @@ public final class CheckpointWriter {
         return expiredKeys;
     }
 
-    /** On a low disk, the flushes that would end the hold may be waiting for its space. */
     public void setStoreLow(boolean isStoreLow) {
         this.isStoreLow = isStoreLow;
     }
 
     private Set<String> selectPublicationKeys(@Nullable Checkpoint newest, List<String> keys) throws IOException {
-        return newest == null || isStoreLow ? Set.of() : PublicationHold.selectHeldKeys(store, newest, keys);
+        // On a low disk, stalled flushes may be waiting for the space of the hold that only they can end.
+        return (areFlushesStalled() && isStoreLow) || newest == null
+                ? Set.of()
+                : PublicationHold.selectHeldKeys(store, newest, keys);
+    }
+
+    private boolean areFlushesStalled() {
+        long ts = view.getLatestCut().getTs();
+        long flushedTs = IntStream.range(0, view.getPartitionCount())
+                .mapToLong(partition -> view.getManifest(partition).getFlushedTs())
+                .min()
+                .orElse(0);
+        if (flushedTs != minFlushedTs) {
+            minFlushedTs = flushedTs;
+            flushProgressTs = ts;
+        }
+        return RunningTime.fromView(view).computeAgeMicros(flushProgressTs, ts) > maxFlushStallMicros;
     }
 
     private @Nullable Checkpoint readNewestCheckpoint() throws IOException {

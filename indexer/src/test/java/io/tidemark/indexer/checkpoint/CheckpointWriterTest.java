@@ -180,10 +180,20 @@ class CheckpointWriterTest {
     }
 
     @Test
+    void aCollectionThatIsPublishedDuringAShrinkingBacklogStaysRecoverableOnALowDisk() throws IOException {
+        checkRecoverableOnALowDisk(true);
+    }
+
+    @Test
     @ExpectedFailure(
             bug = "recover_refuses_collection_published_during_pause",
             message = "the checkpoints that can restore the collection")
     void aCollectionThatIsPublishedDuringABacklogStaysRecoverableOnALowDisk() throws IOException {
+        checkRecoverableOnALowDisk(false);
+    }
+
+    /** @param flushesAdvance whether partition 1 flushes a part of its backlog each minute */
+    private void checkRecoverableOnALowDisk(boolean flushesAdvance) throws IOException {
         writer.setStoreLow(true);
         var _ = cluster.controller.createCollection("source", 2);
         var _ = cluster.controller.publishCollection("source", "tickets");
@@ -192,6 +202,9 @@ class CheckpointWriterTest {
             String replacedName =
                     cluster.controller.getManifest(0).getSegments(0).getName();
             replaceSegments(0, List.of(replacedName), "segment" + minute);
+            if (flushesAdvance) {
+                commitFlush(1, cluster.controller.getManifest(1).getFlushedTs() + 1, List.of());
+            }
             writer.updateCheckpoint();
             cluster.store.deleteObjects(writer.selectExpiredCheckpoints(Checkpoints.listKeys(cluster.store)));
         }
@@ -307,7 +320,10 @@ class CheckpointWriterTest {
     }
 
     private void replaceSegments(int partition, List<String> removedNames, String... segmentNames) {
-        long flushedTs = cluster.writeRecords(1);
+        commitFlush(partition, cluster.writeRecords(1), removedNames, segmentNames);
+    }
+
+    private void commitFlush(int partition, long flushedTs, List<String> removedNames, String... segmentNames) {
         Command begin = Command.newBuilder()
                 .setBeginAttempt(BeginAttempt.newBuilder().setNodeName("indexer"))
                 .build();

@@ -140,6 +140,34 @@ class SalvageTest {
                 .until(() -> client.getStatusJson().get("damaged_objects").isEmpty());
     }
 
+    @Test
+    void aSalvageDoesNotReplaceACollectionThatIsRepairedMeanwhile() throws IOException {
+        cluster = TestLauncher.startCluster(
+                directory, List.of("--partitions=1", "--replicas=1", "--set=scrub_interval=500ms"));
+        client = TestClients.createRetryingClient(cluster.getBrokers());
+        store = cluster.getDirectory().resolve("objects");
+        Path input = Files.writeString(directory.resolve("tickets.jsonl"), "{\"id\": \"t1\", \"text\": \"refund\"}\n");
+        runCommand("bulk-load", "--collection=tickets", input.toString()).requireSuccess();
+        Path object = store.resolve(flushSegments().getFirst().getName() + ".text");
+        List<String> cacheNodes = wipeCacheNodes();
+        Path moved = Files.move(object, directory.resolve("moved"));
+        cacheNodes.forEach(cluster::restartNode);
+        await().atMost(TIMEOUT).until(() -> client.listLosses().size() == 1);
+        // The command creates its copy after it has read the partition.
+        BrokerProxy proxy = new BrokerProxy(cluster.getBrokers().getFirst(), (request, _) -> {
+            if (!request.method().matches("GET|HEAD") && moved.toFile().renameTo(object.toFile())) {
+                await().atMost(TIMEOUT).until(() -> client.listLosses().isEmpty());
+            }
+            return false;
+        });
+
+        CommandResult result = proxy.runCommand(
+                "recover", "--object-store=" + store, "--replace", "--salvage", "--report-directory=" + directory);
+
+        assertThat(scanContent(client, "tickets")).containsOnlyKeys("t1");
+        assertThat(result.errors()).contains("is no longer lost");
+    }
+
     private String salvageCollection(String collectionOption, String targetOption) {
         return runCommand(
                         "recover",
@@ -231,8 +259,8 @@ class SalvageTest {
                         .hasMessageContaining("snapshot_expired"));
     }
 
-    /** Also copies the damaged store. */
-    private void loseFiles(List<SegmentInfo> segments) throws IOException {
+    /** Returns the names of the killed nodes. */
+    private List<String> wipeCacheNodes() throws IOException {
         List<String> cacheNodes = Stream.of("indexer", "keyword-reader", "vector-reader")
                 .flatMap(role -> cluster.listNodeNames(role).stream())
                 .toList();
@@ -241,6 +269,12 @@ class SalvageTest {
             MoreFiles.deleteDirectoryContents(
                     Path.of(cluster.getNode(name).dataDirectory()), RecursiveDeleteOption.ALLOW_INSECURE);
         }
+        return cacheNodes;
+    }
+
+    /** Also copies the damaged store. */
+    private void loseFiles(List<SegmentInfo> segments) throws IOException {
+        List<String> cacheNodes = wipeCacheNodes();
         for (int index = 0; index < COLLECTIONS.size(); index++) {
             Files.delete(store.resolve(segments.get(index).getName() + "." + COLLECTIONS.get(index)));
         }

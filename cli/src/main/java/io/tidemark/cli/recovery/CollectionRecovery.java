@@ -5,11 +5,14 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.client.ChangesResponse;
+import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.Document;
 import io.tidemark.client.ReplaceCondition;
+import io.tidemark.client.SegmentLoss;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.index.segment.RowSource;
+import io.tidemark.storage.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Instant;
@@ -38,6 +41,7 @@ final class CollectionRecovery implements Closeable {
     private final Supplier<CollectionBuilder> builderFactory;
     private final ReplaceCondition condition;
     private final SalvageReport report;
+    private final List<OmittedSegment> omittedSegments = new ArrayList<>();
     private RecoveryPoint point;
     private @Nullable UnflushedChanges unflushedChanges;
     private @Nullable CollectionBuilder builder;
@@ -137,6 +141,7 @@ final class CollectionRecovery implements Closeable {
         }
         PartitionRows rows = stored.getRows(collection, snapshotTs);
         checkVersionsKnown(rows);
+        omittedSegments.addAll(stored.listOmittedSegments(collection, snapshotTs));
         CollectionBuilder target = Objects.requireNonNullElseGet(builder, builderFactory);
         builder = target;
         rows.getSegmentsWithoutRows()
@@ -213,15 +218,39 @@ final class CollectionRecovery implements Closeable {
         }
     }
 
-    /** Returns the lines that describe the result. */
-    List<String> publishCollection() throws IOException {
+    /** The copy is meant to take the place of a live collection, which a repair may have made whole since its partition was read. */
+    private void checkNotRepaired(@Nullable ObjectStore liveStore) throws IOException {
+        if (liveStore == null || omittedSegments.isEmpty()) {
+            return;
+        }
+        CollectionInfo live = client.listCollections().get(collection.getName());
+        if (live == null || live.createdTs() != collection.getCreatedTs()) {
+            return;
+        }
+        List<SegmentLoss> losses = client.listLosses();
+        for (OmittedSegment segment : omittedSegments) {
+            if (segment.isRepaired(collection, losses, liveStore)) {
+                throw new UnrecoverableCollectionException(
+                        "segment " + segment.info().getName()
+                                + ", whose rows the salvage lacks, is no longer lost. If GET /v1/admin/losses still lists the"
+                                + " collection, repeat the command");
+            }
+        }
+    }
+
+    /**
+     * Returns the lines that describe the result.
+     *
+     * @param liveStore null unless the partitions were read from the newest checkpoint of the target cluster's store
+     */
+    List<String> publishCollection(@Nullable ObjectStore liveStore) throws IOException {
         CollectionBuilder target = Objects.requireNonNull(builder);
         target.verifyRows();
         if (replacesOwnSource()) {
             checkNoLaterWrites();
         }
         List<String> lines = new ArrayList<>(report.finishReport());
-        commitPublication(target);
+        commitPublication(target, liveStore);
         lines.addFirst(String.format(
                 Locale.ROOT,
                 "Recovered %,d rows of '%s'%s: every write through commit_ts %s, %s%s",
@@ -252,11 +281,13 @@ final class CollectionRecovery implements Closeable {
     }
 
     /** The controller also refuses for a record that is void or may be another collection's, so the feed decides. */
-    private void commitPublication(CollectionBuilder target) throws IOException {
+    private void commitPublication(CollectionBuilder target, @Nullable ObjectStore liveStore) throws IOException {
         for (int count = 1; ; count++) {
             try {
-                target.publishCollection(
-                        replacesOwnSource() ? condition.withIfUnchangedAfterTs(checkNoLaterWrites()) : condition);
+                ReplaceCondition current =
+                        replacesOwnSource() ? condition.withIfUnchangedAfterTs(checkNoLaterWrites()) : condition;
+                checkNotRepaired(liveStore);
+                target.publishCollection(current);
                 return;
             } catch (TidemarkClientException refusal) {
                 if (!refusal.getCode().equals("collection_exists")) {

@@ -52,6 +52,7 @@ public final class Recovery implements Closeable {
     /** Smaller collections go through the log, where many share one segment. */
     private static final long MIN_BULK_BYTES = 4 << 20;
 
+    private final ObjectStore store;
     private final TidemarkClient client;
     private final BulkLoader loader;
     private final RecoveryOptions options;
@@ -64,6 +65,7 @@ public final class Recovery implements Closeable {
     private final Map<Integer, StoredPartition> retainedPartitions = new HashMap<>();
 
     private boolean retainsPartitions;
+    private boolean readsLiveStore;
     private volatile boolean hasOmissions;
     private volatile boolean hasPublished;
     private volatile boolean hasFailed;
@@ -75,6 +77,7 @@ public final class Recovery implements Closeable {
             Consumer<String> results,
             Consumer<String> messages)
             throws IOException {
+        this.store = store;
         this.client = client;
         this.options = options;
         this.results = results;
@@ -100,6 +103,7 @@ public final class Recovery implements Closeable {
                         point, condition, status.path("partition_count").asInt())));
         boolean isOwnStore = checkpoint.getSnapshotTs() == 0
                 && checkpoint.getClusterId().equals(status.path("cluster_id").asString());
+        readsLiveStore = isOwnStore && options.checkpointKey == null && options.snapshotTs == null;
         runStep(List.copyOf(unfinished), recovery -> {
             if (options.salvages && isOwnStore && options.snapshotTs == null && !options.isLatest) {
                 recovery.readUnflushedChanges(
@@ -274,7 +278,8 @@ public final class Recovery implements Closeable {
         retainedPartitions.put(partition, stored);
         runStep(recoveries, recovery -> {
             if (recovery.copyPartition(stored)) {
-                results.accept(String.join(System.lineSeparator() + "  ", recovery.publishCollection()));
+                results.accept(String.join(
+                        System.lineSeparator() + "  ", recovery.publishCollection(readsLiveStore ? store : null)));
                 hasPublished = true;
                 if (recovery.hasOmissions()) {
                     hasOmissions = true;

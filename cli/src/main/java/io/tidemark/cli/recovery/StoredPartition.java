@@ -258,6 +258,15 @@ final class StoredPartition implements Closeable {
                         "object " + key + " of partition " + partition + " " + state + ": " + defectsByKey.get(key));
     }
 
+    /** Returns the damaged segments that the snapshot needs. */
+    List<OmittedSegment> listOmittedSegments(Collection collection, long snapshotTs) {
+        return streamNeededSegments(collection, snapshotTs)
+                .filter(this::isDamaged)
+                .map(segment ->
+                        new OmittedSegment(checkpoint.getManifests(partition), segment, Set.copyOf(getDamagedKeys())))
+                .toList();
+    }
+
     /** Returns true if the snapshot needs a damaged history segment. */
     boolean lacksHistory(Collection collection, long snapshotTs) {
         return streamNeededSegments(collection, snapshotTs)

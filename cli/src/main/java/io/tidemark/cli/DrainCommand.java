@@ -61,8 +61,14 @@ public final class DrainCommand implements Callable<Integer> {
         int printedCount = 0;
         for (int count = countPartitions(client); count > 0; count = countPartitions(client)) {
             if (stopwatch.elapsed().toSeconds() >= timeoutSeconds) {
-                throw new IllegalStateException(node + " still has " + count + " partitions after " + timeoutSeconds
-                        + " s and keeps draining; check that other nodes with its role are alive");
+                throw new IllegalStateException(
+                        node + " still has " + count + " partitions after " + timeoutSeconds
+                                + " s and keeps draining; "
+                                + (client.getStatusJson()
+                                                .path("damaged_objects")
+                                                .isEmpty()
+                                        ? "check that other nodes with its role are alive"
+                                        : "it may have the last copy of one of the damaged_objects in `status`, so resolve those, and keep its disk"));
             }
             if (count != printedCount) {
                 spec.commandLine().getErr().println(node + " has " + count + " partitions");

@@ -107,7 +107,8 @@ public final class CheckpointWaiter implements BackupCopier.CheckpointSource {
                 .filter(manifest -> manifest.getFlushedTs() >= requiredTs || manifest.getDamageCount() == 0)
                 .mapToLong(PartitionManifest::getFlushedTs)
                 .min()
-                .orElse(0);
+                // Damage blocks every partition. What they have flushed is still newer than the last backup.
+                .orElse(StoredCheckpoint.parseTs(checkpoint.key()));
         Checkpoint partial = content.toBuilder()
                 .clearEarlierCatalog()
                 .setSnapshotTs(snapshotTs)
@@ -122,7 +123,10 @@ public final class CheckpointWaiter implements BackupCopier.CheckpointSource {
         for (PartitionManifest manifest : checkpoint.getManifestsList()) {
             if (manifest.getFlushedTs() < requiredTs) {
                 return Optional.of(
-                        "partition " + manifest.getPartition() + " has flushed only " + manifest.getFlushedTs());
+                        "partition " + manifest.getPartition() + " has flushed only " + manifest.getFlushedTs()
+                                + (manifest.getDamageCount() == 0
+                                        ? ""
+                                        : ", and has damaged objects, which can block its flushes until their repair or the drop of their collections"));
             }
         }
         if (checkpoint.getSnapshotTs() < requiredTs) {

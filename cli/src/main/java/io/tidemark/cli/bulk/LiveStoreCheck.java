@@ -1,6 +1,7 @@
 package io.tidemark.cli.bulk;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
@@ -9,7 +10,9 @@ import io.tidemark.indexer.checkpoint.Checkpoints;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -22,9 +25,13 @@ final class LiveStoreCheck {
     /** Covers the takeover of the checkpoints by another indexer. */
     static final Duration TIMEOUT = Duration.ofSeconds(50);
 
+    /** After one timeout, and until the next proof, the loads of a process wait only for this fraction of it. */
+    private static final int REPEATED_TIMEOUT_DIVISOR = 10;
+
     private final Duration timeout;
-    /** Runs while some load has no proof, so that the later loads of a process do not wait again. */
-    private final Stopwatch waitTime = Stopwatch.createUnstarted();
+    private final Ticker ticker;
+    private final Map<Creation, Stopwatch> waitTimesByCreation = new HashMap<>();
+    private boolean hasTimedOut;
 
     private final Set<Creation> confirmed = new HashSet<>();
     private String newestKey = "";
@@ -39,6 +46,11 @@ final class LiveStoreCheck {
     }
 
     LiveStoreCheck(Duration timeout) {
+        this(timeout, Ticker.systemTicker());
+    }
+
+    LiveStoreCheck(Duration timeout, Ticker ticker) {
+        this.ticker = ticker;
         this.timeout = timeout;
     }
 
@@ -66,15 +78,15 @@ final class LiveStoreCheck {
         }
         if (creations.contains(creation)) {
             confirmed.add(creation);
-            waitTime.reset();
+            hasTimedOut = false;
             return true;
         }
-        if (!waitTime.isRunning()) {
-            waitTime.start();
-        }
-        if (waitTime.elapsed().compareTo(timeout) >= 0) {
+        Duration limit = hasTimedOut ? timeout.dividedBy(REPEATED_TIMEOUT_DIVISOR) : timeout;
+        Stopwatch waitTime = waitTimesByCreation.computeIfAbsent(creation, _ -> Stopwatch.createStarted(ticker));
+        if (waitTime.elapsed().compareTo(limit) >= 0) {
+            hasTimedOut = true;
             throw new IOException("The object store got no checkpoint with the new collection within "
-                    + timeout.toSeconds() + " s. Check that the indexers run, and that this machine's path or AWS_*"
+                    + limit.toSeconds() + " s. Check that the indexers run, and that this machine's path or AWS_*"
                     + " variables name their store and not a copy");
         }
         return false;

@@ -694,16 +694,36 @@ class BackupCopierTest {
                 .setName("tickets")
                 .setPartitionCount(1)
                 .setFirstPartition(1);
-        assertThat(CheckpointWaiter.selectPartialSnapshot(new StoredCheckpoint("key", checkpoint.build()), 20))
+        assertThat(CheckpointWaiter.selectPartialSnapshot(
+                        new StoredCheckpoint(Checkpoints.formatKey(40), checkpoint.build()), 20))
                 .isEmpty();
         checkpoint.getManifestsBuilder(0).addDamageBuilder();
 
-        Checkpoint partial = CheckpointWaiter.selectPartialSnapshot(new StoredCheckpoint("key", checkpoint.build()), 20)
+        Checkpoint partial = CheckpointWaiter.selectPartialSnapshot(
+                        new StoredCheckpoint(Checkpoints.formatKey(40), checkpoint.build()), 20)
                 .orElseThrow()
                 .content();
 
         assertThat(partial.getSnapshotTs()).isEqualTo(30);
         assertThat(new IncompleteCollections(partial, Set.of()).listNames()).containsExactly("articles");
+    }
+
+    @Test
+    void aBackupSavesWhatTheOnlyPartitionHasFlushedBeforeDamageBlockedIt() {
+        Checkpoint.Builder checkpoint = Checkpoint.newBuilder();
+        checkpoint.addManifestsBuilder().setFlushedTs(10).addDamageBuilder();
+        checkpoint.addCollectionsBuilder().setName("articles").setPartitionCount(1);
+        StoredCheckpoint stored = new StoredCheckpoint(Checkpoints.formatKey(30), checkpoint.build());
+
+        assertThat(CheckpointWaiter.selectPartialSnapshot(stored, 20))
+                .hasValueSatisfying(
+                        partial -> assertThat(new IncompleteCollections(partial.content(), Set.of()).listNames())
+                                .containsExactly("articles"));
+        assertThat(CheckpointWaiter.selectPartialSnapshot(stored, 31))
+                .as("a checkpoint from before the run")
+                .isEmpty();
+        assertThat(CheckpointWaiter.findBlocker(stored.content(), 31).orElseThrow())
+                .contains("damaged objects");
     }
 
     private void damageObject(Path file, String damage) throws IOException {

@@ -63,9 +63,15 @@ record ReplacementPlanner(GroupMonitor monitor) {
         MembershipChanges changes = new MembershipChanges(group);
         if (reports.stream().filter(MemberReport::getIsConfigured).count() >= majority) {
             changes.removeOutgoingMembers();
-        } else if (majority > 1
-                && reports.stream().filter(MemberReport::getIsLive).count() >= majority) {
-            // A sole member is never lost: no majority can do without it until its successor has taken over.
+        } else if (majority == 1) {
+            // A sole member is never lost: no majority can do without it. While it leads, it has all that a replaced
+            // successor has committed.
+            Memberships.listAddresses(group, Memberships.OUTGOING).stream()
+                    .dropWhile(address -> !isLeader(group, address))
+                    .skip(1)
+                    .filter(address -> isUnresponsive(group, address))
+                    .forEach(changes::markLost);
+        } else if (reports.stream().filter(MemberReport::getIsLive).count() >= majority) {
             Memberships.listAddresses(group, Memberships.OUTGOING).stream()
                     .filter(address -> isUnresponsive(group, address))
                     .forEach(changes::markLost);
@@ -138,6 +144,12 @@ record ReplacementPlanner(GroupMonitor monitor) {
                                 .anyMatch(peer -> monitor.getReport(group, peer)
                                         .getUnresponsiveAddressesList()
                                         .contains(address)));
+    }
+
+    /** A leader with an earlier membership could still hand the group to a member that has been replaced since. */
+    private boolean isLeader(GroupMembership group, String address) {
+        MemberReport report = monitor.getReport(group, address);
+        return report.getIsLeader() && report.getMembership().getVersion() == group.getVersion();
     }
 
     private boolean isSilent(String address) {

@@ -7,6 +7,8 @@ import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.ChangeTopology;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.GroupMember;
+import io.tidemark.api.proto.GroupMember.State;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.GroupStatus;
 import io.tidemark.api.proto.LogShard;
@@ -136,6 +138,33 @@ class GroupCoordinatorTest {
     }
 
     @Test
+    void replacedSuccessorOfASoleMemberIsLostWhileThatMemberLeads() {
+        state = ControllerState.createCluster(
+                Genesis.newBuilder().setPartitionCount(1).build());
+        state.applyEntry(
+                1,
+                Entry.newBuilder()
+                        .addNewLogShards(LogShard.newBuilder().addMembers("d"))
+                        .build());
+        startNode("d").report().setIsLive(true).setIsLeader(true);
+        startNode("f");
+        runPlanners();
+        replaceMember("d", "e");
+        runPlanners();
+        replaceMember("e", "f");
+
+        // Without a leader, the first successor may have the only complete log.
+        nodes.remove("e");
+        nodes.get("d").report().setIsLeader(false);
+        runPlanners();
+        assertThat(listShardStates()).containsExactly(State.LEAVING, State.LEAVING, State.ACTIVE);
+
+        nodes.get("d").report().setIsLeader(true);
+        runPlanners();
+        assertThat(listShardStates()).containsExactly(State.LEAVING, State.LOST, State.ACTIVE);
+    }
+
+    @Test
     void secondOfTwoConcurrentRequestsIsRefused() {
         IdentifiedCommand second = prepareCommand(createReplacement("b", "e"));
         replaceMember("c", "d");
@@ -216,6 +245,12 @@ class GroupCoordinatorTest {
     private List<GroupMembership> listGroups() {
         return coordinator.completeStatus(state, ClusterStatus.getDefaultInstance()).getRaftGroupsList().stream()
                 .map(GroupStatus::getMembership)
+                .toList();
+    }
+
+    private List<State> listShardStates() {
+        return listGroups().getLast().getMembersList().stream()
+                .map(GroupMember::getState)
                 .toList();
     }
 

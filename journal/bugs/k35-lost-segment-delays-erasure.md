@@ -25,6 +25,13 @@ nodes' files 35 s later. A Raft log file mixes all partitions, so a hold for eac
 | Release the hold when an erasure is overdue | Acknowledged writes are lost, although a restored copy would have saved them. Only the operator can accept that, with a drop or `recover`. |
 | Confirm a purge if the held log has no record of its collection | Safe, but it erases nothing more. A collection with a delete since the damage always has such a record. |
 
+**A third attempt,** also by reasoning, looked for records that no repair can need. Cuts list their partitions, so the log could be truncated up to the first record of a damaged partition.
+
+| Hold | Why that is not safe, or no fix |
+|---|---|
+| The whole log, for an hour | The operator may replace the store by an older copy, which needs the records of all partitions. That hour also fits into the default delay. |
+| The segment's own range, afterwards | It has no bound only if the log reaches into that range. If the log has a record of the segment, everything after that record stays in any case. If it has only other partitions' records, the rows of a reindex are rebuilt from exactly those. |
+
 **The controller's memory (N78).** The controller keeps every cut of the held log. It does not run out of memory: at a third of its heap, or 3 GiB, brokers refuse all writes with `overloaded`
 and name damage as a cause (`ControllerMemberTest`, `ControllerMemoryTest`). A drop needs no log record, so the operator can still end the hold. The refusal stays open with this bug.
 The cuts give the held records their timestamps and decide which are void, so they cannot be discarded before those records. Cuts on disk would only postpone the refusal until the log's disks are full.

@@ -29,4 +29,7 @@ promise. No fix is therefore possible for the flag and the renewal without pins 
 | Derive the changes from segments | Segments have neither patches as sent nor operations that did not apply, and the feed promises both. |
 | Copy a pinned collection's records to the object store before the log is truncated | The complete fix. It needs such pins, a new kind of object with garbage collection, erasure and repair, and a path from brokers to the store. |
 
+**Why no rule of the controller can do it.** Let the pinned collection have one record after the pin, and let others write more than any limit after that. While that record is only in the log, either the
+log exceeds the limit, or the record is gone. So the last option is the only one, and its copy would be one more location of deleted text for every purge to cover. It was not attempted. The feed fails with an error, and loses no data.
+
 **Test.** `ErasuresTest.pinOutlastsTheWritesOfOtherCollections`, an expected failure.

@@ -23,5 +23,8 @@ Its records were void, but their text stayed in the log files until the next era
 **Cost.** One small entry in each shard for each purge, 16 bytes of heap for each retained entry, and new fields in batches, snapshots, reports and heartbeats. A late batch can cause a second padding, and its
 `log_retention` counts from its own flush. With a `snapshot_retention` below 30 s, the floor can refuse a slow batch within its deadline; its broker then sends the records again.
 
+**On real processes,** a write waited in the socket of a paused log node while its collection was dropped and purged. Release 0.6.0 completed the purge with the text in the open log file, and this one erased it.
+Twelve further purges, with up to three log nodes and brokers paused at each start, completed and left no word.
+
 **Tests.** `ErasuresTest.purgeExtendsToABatchThatWasInTransitAtItsStart` and `purgeWaitsUntilNoBatchFromBeforeItCanEnterTheLog`, and in `ShardMemberTest`, `aBatchFromBeforeADuePurgeIsNotStoredWithinItsCommitWindow`
 and `aLeaderThatReceivesNoCutsTakesTheFloorFromTheLog`. They replace an expected failure that required the first rejected option, and had no purge.

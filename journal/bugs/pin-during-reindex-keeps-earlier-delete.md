@@ -10,6 +10,9 @@ before the copy had received that delete. `erased_through_ts` rose to the pin's 
 **What remains.** The text stays as long as that pin, which is the exception of P9. The status now says so, and the script, which also expects the text to be gone, still fails. The row is live in the copy at the pinned snapshot,
 and merges know no difference between that snapshot and a readable one.
 
+Two ways to erase it were examined and not built. Raising the horizon past such a pin for this collection needs a horizon for each collection in every merge, delta and repair, where a mistake loses pinned
+versions. Backdating the copy's delete to the original's timestamp puts a record below timestamps that readers have applied and indexers have flushed.
+
 **Cost.** A collection that was reindexed and later renamed counts as a copy until the rename, which can only hold the status back.
 
 **Tests.** `ErasuresTest.aPinFromDuringAReindexConfirmsNoDeleteSinceItsStart` and `aPinFromAfterAReindexConfirmsTheDeletesThroughItsSnapshot`.

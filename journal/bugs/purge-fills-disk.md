@@ -19,3 +19,6 @@
 - **Open.** A partition that is larger than the space above the minimum still makes the disk low for one hold: both its copies must exist then.
   `aPartitionLargerThanTheSpareSpaceKeepsTheMinimumFreeSpace` is expected to fail. Indexers that share a store decide from the same manifests, but do not
   coordinate, so together they can exceed a batch. Several indexers were tested in simulation only. Ordinary merges are not postponed.
+- **Attempts at the rest,** in that test's simulation. Postponing such a rewrite until its deadline only moved it, from under 600 s to 10,695 s, and also kept a drop from freeing a full store.
+  Postponing it without a deadline kept the minimum, but none of the 16 partitions was erased. Objects are immutable, so the output exists before its input can go, and the
+  input must stay for the hold. The remaining choices are to delete it early, which loses rows from a running copy of the store, or to let writes take the reserve of flushes and Raft. Refusing writes for one hold loses nothing.

@@ -63,9 +63,11 @@ public final class CheckpointWaiter implements BackupCopier.CheckpointSource {
                     messages.accept("warning: --timeout has passed, and " + blocker.get());
                     return partial.get();
                 }
-                if (newest.map(checkpoint -> Checkpoints.getMinFlushedTs(checkpoint.content()))
-                                .orElse(0L)
-                        >= flushTs) {
+                long flushedTs = newest.map(checkpoint -> Checkpoints.getMinFlushedTs(checkpoint.content()))
+                        .orElse(0L);
+                if (flushedTs >= flushTs) {
+                    // The obstacle can be a purge that waits for the pin. No later checkpoint adds an earlier snapshot.
+                    pin.advanceSnapshot(flushedTs);
                     flushTs = client.requestFlush();
                 }
                 if (isLate) {

@@ -15,9 +15,10 @@ public final class RenewedPin implements AutoCloseable {
     private static final int RENEWALS_PER_TTL = 6;
 
     private final TidemarkClient client;
-    private final Pin pin;
+    private final Duration ttl;
     private final Consumer<String> warnings;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    private volatile Pin pin;
 
     /** A null {@code snapshotTs} pins a snapshot that has every acknowledged write. */
     public RenewedPin(TidemarkClient client, @Nullable Long snapshotTs, Duration ttl, Consumer<String> warnings) {
@@ -32,10 +33,11 @@ public final class RenewedPin implements AutoCloseable {
     private RenewedPin(Pin pin, TidemarkClient client, Duration ttl, Consumer<String> warnings) {
         this.client = client;
         this.warnings = warnings;
+        this.ttl = ttl;
         this.pin = pin;
         long intervalMs = ttl.toMillis() / RENEWALS_PER_TTL;
         var _ = timer.scheduleWithFixedDelay(
-                () -> runOrWarn("renew", () -> client.renewPin(pin.pinId(), ttl)),
+                () -> runOrWarn("renew", () -> client.renewPin(this.pin.pinId(), ttl)),
                 intervalMs,
                 intervalMs,
                 TimeUnit.MILLISECONDS);
@@ -45,8 +47,19 @@ public final class RenewedPin implements AutoCloseable {
         return pin.snapshotTs();
     }
 
+    /** Replaces the pin with one at {@code snapshotTs} that holds no changes, unless its snapshot is already that new. */
+    public void advanceSnapshot(long snapshotTs) {
+        Pin previous = pin;
+        if (snapshotTs > previous.snapshotTs()) {
+            runOrWarn("advance", () -> {
+                pin = client.createPin(ttl, snapshotTs);
+                client.releasePin(previous.pinId());
+            });
+        }
+    }
+
     /** A lost pin cannot corrupt an export: the scan fails if its snapshot expires. */
-    private void runOrWarn(String action, Runnable call) {
+    private synchronized void runOrWarn(String action, Runnable call) {
         try {
             call.run();
         } catch (TidemarkClientException failure) {

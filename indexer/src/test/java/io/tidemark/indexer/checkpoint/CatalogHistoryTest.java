@@ -6,6 +6,7 @@ import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.indexer.merge.SegmentPublisher;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.FakeController;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -15,17 +16,11 @@ import org.junit.jupiter.api.Test;
 class CatalogHistoryTest {
     private boolean hasDamage;
     private long detectedDamageCount;
-    private ErasurePlan erasurePlan = ErasurePlan.getDefaultInstance();
 
     private final FakeController controller = new FakeController(1, TimeUnit.HOURS.toMicros(1)) {
         @Override
         public boolean mayHaveDamage() {
             return hasDamage;
-        }
-
-        @Override
-        public ErasurePlan getErasurePlan() {
-            return erasurePlan;
         }
     };
 
@@ -108,8 +103,20 @@ class CatalogHistoryTest {
         assertThat(replaceDuringFlush().hasEarlierCatalog()).isTrue();
     }
 
+    @Test
+    @ExpectedFailure(bug = "backup_and_purge_wait_for_each_other", message = "a complete snapshot for a backup")
+    void offersACatalogWhileAPurgeWaitsForItsRetention() {
+        Checkpoint first = replaceDuringFlush();
+        // An erasure sets its erasure_ts only when it is due.
+        setErasureTarget(0, List.of(first.getCollections(0).getId()));
+
+        assertThat(replaceDuringFlush().hasEarlierCatalog())
+                .as("a complete snapshot for a backup")
+                .isTrue();
+    }
+
     private void setErasureTarget(long erasureTs, List<Long> laterDroppedIds) {
-        erasurePlan = ErasurePlan.newBuilder()
+        controller.erasurePlan = ErasurePlan.newBuilder()
                 .putTargets(
                         0,
                         ErasurePlan.Target.newBuilder()

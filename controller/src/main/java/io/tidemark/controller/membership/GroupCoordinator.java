@@ -18,11 +18,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Gives the leader its decisions about Raft groups. They depend on heartbeats, so they are made before a proposal. */
 public final class GroupCoordinator {
+    private static final Set<String> RAFT_ROLES = Set.of(Role.CONTROLLER.getWireName(), Role.LOG.getWireName());
     private static final Logger LOG = LoggerFactory.getLogger(GroupCoordinator.class);
 
     private final NodeRegistry registry;
@@ -85,15 +87,19 @@ public final class GroupCoordinator {
         return shards;
     }
 
-    /** Adds the groups, and removes the stopped nodes that were replaced. */
+    /** Adds the groups, and removes the stopped nodes that were replaced or were only spares for them. */
     public ClusterStatus completeStatus(ControllerState state, ClusterStatus status) {
         Set<String> replacedAddresses = listReplacedAddresses(state);
+        Set<String> memberAddresses = new HashSet<>();
+        monitor.listGroups(state)
+                .forEach(group -> group.getMembersList().forEach(member -> memberAddresses.add(member.getAddress())));
+        Predicate<NodeInfo> isUnused = node -> replacedAddresses.contains(node.getAddress())
+                || (!memberAddresses.contains(node.getAddress()) && RAFT_ROLES.containsAll(node.getRolesList()));
         return status.toBuilder()
                 .clearNodes()
                 .addAllNodes(status.getNodesList().stream()
                         .filter(node -> node.getIsAlive()
-                                || !replacedAddresses.contains(
-                                        node.getReport().getNode().getAddress()))
+                                || !isUnused.test(node.getReport().getNode()))
                         .toList())
                 .addAllRaftGroups(monitor.listGroups(state).stream()
                         .map(monitor::buildStatus)

@@ -21,6 +21,7 @@ import io.tidemark.controller.proto.CommandId;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.IdentifiedCommand;
+import io.tidemark.controller.proto.Placement;
 import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.state.ControllerState;
@@ -209,6 +210,20 @@ class GroupCoordinatorTest {
         runPlanners();
         assertThatThrownBy(() -> replaceMember("c", "d"))
                 .hasMessageContaining("would run 2 log shards but has memory for 1");
+    }
+
+    @Test
+    void statusOmitsAStoppedNodeOnlyIfItHasNoGroupAndNoOtherRole() {
+        startNode("f").info().addRoles("broker");
+        runPlanners();
+        nodes.keySet().removeAll(List.of("c", "d", "f"));
+        runPlanners();
+        ClusterStatus status = ClusterStatus.newBuilder()
+                .addAllNodes(registry.listNodes(Placement.getDefaultInstance()))
+                .build();
+        assertThat(coordinator.completeStatus(state, status).getNodesList())
+                .map(node -> node.getReport().getNode().getName())
+                .containsExactly("a", "b", "c", "e", "f");
     }
 
     private RunningNode startNode(String address) {

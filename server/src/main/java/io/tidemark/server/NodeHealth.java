@@ -59,8 +59,15 @@ record NodeHealth(
         if (computeLagSeconds() > MAX_LAG_SECONDS) {
             problems.add("A partition is " + Math.round(computeLagSeconds()) + " s behind the log");
         }
-        boolean isNeededByWrites = report.getRaftMembersCount() > 0
-                || report.getProgressList().stream().anyMatch(progress -> progress.getPartitionsCount() > 0);
+        boolean servesPartitions =
+                report.getProgressList().stream().anyMatch(progress -> progress.getPartitionsCount() > 0);
+        if (servesPartitions
+                && report.getBrokerStreamCount() == 0
+                && assignments.stream()
+                        .anyMatch(assignment -> assignment.getRole().equals(Role.BROKER.getWireName()))) {
+            problems.add("No broker is connected to this reader; they may still resolve its former address");
+        }
+        boolean isNeededByWrites = report.getRaftMembersCount() > 0 || servesPartitions;
         if (isNeededByWrites
                 && report.getDisksList().stream().anyMatch(disk -> disk.getIsLow() && !disk.getIsObjectStore())) {
             problems.add("The data disk is below min_free_disk_mib");

@@ -17,6 +17,7 @@ class NodeHealthTest {
             createAssignment("a", "indexer", 2),
             createAssignment("b", "keyword-reader", 3));
 
+    private final List<Assignment> assignments = new ArrayList<>(ASSIGNMENTS);
     private final List<LogShard> shards = new ArrayList<>();
     private final NodeReport.Builder report =
             NodeReport.newBuilder().setNode(NodeInfo.newBuilder().setName("a"));
@@ -30,6 +31,15 @@ class NodeHealthTest {
         report.getProgressBuilder(1).setAppliedTs(LATEST_TS - 500_000);
         assertThat(listProblems(0)).isEmpty();
         assertThat(listProblems(6_000_000_000L)).containsExactly("The controllers have sent no cut for 6 s");
+    }
+
+    @Test
+    void readerIsNotReadyWhileNoneOfTheRunningBrokersReachesIt() {
+        assignments.add(createAssignment("broker", "broker"));
+        report.addProgressBuilder().addPartitions(0).addPartitions(1).setAppliedTs(LATEST_TS);
+        assertThat(listProblems(0)).singleElement().asString().startsWith("No broker is connected");
+        report.setBrokerStreamCount(1);
+        assertThat(listProblems(0)).isEmpty();
     }
 
     @Test
@@ -68,7 +78,7 @@ class NodeHealthTest {
     }
 
     private List<String> listProblems(long cutAgeNanos) {
-        return new NodeHealth(report.build(), ASSIGNMENTS, shards, LATEST_TS, cutAgeNanos, true).listProblems();
+        return new NodeHealth(report.build(), assignments, shards, LATEST_TS, cutAgeNanos, true).listProblems();
     }
 
     private static Assignment createAssignment(String name, String role, Integer... partitions) {

@@ -75,7 +75,7 @@ public final class ReaderRpcService extends ReaderServiceGrpc.ReaderServiceImplB
     }
 
     public void fillReport(NodeReport.Builder report) {
-        report.putAllCallRates(callRates.computeRates(System.nanoTime()));
+        report.putAllCallRates(callRates.computeRates(System.nanoTime())).setBrokerStreamCount(streams.size());
     }
 
     /** Makes the brokers choose other replicas, and returns when their calls are answered or a timeout has passed. */

@@ -20,13 +20,17 @@ import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.platform.DiskLimits;
+import io.tidemark.platform.DiskSpace;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.testsupport.ExpectedFailure;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -76,19 +80,9 @@ class LostSegmentTest extends ReaderFixture {
         ReaderConnection reader = startReader(Role.KEYWORD_READER);
         verifyRefusal(reader, snapshotTs);
 
-        PartitionManifest.Builder manifest = cluster.controller.getManifest(0).toBuilder();
+        PartitionManifest.Builder manifest = addPartialRepair(object);
         SegmentInfo lost = manifest.getSegments(0);
-        SegmentInfo substitute = lost.toBuilder().setName("a1-p0-999").build();
-        for (SegmentFile file : lost.getFilesList()) {
-            Path source = object.resolveSibling(SegmentFiles.getFileName(lost, file));
-            Files.copy(
-                    source.equals(object) ? directory.resolve("backup") : source,
-                    object.resolveSibling(SegmentFiles.getFileName(substitute, file)));
-        }
         manifest.getPartialRepairBuilder()
-                .addReplacedSegments(lost.getName())
-                .addSubstitutes(substitute)
-                .addExcludedCollectionIds(FakeCluster.COLLECTION_ID + 1)
                 .addSupersededBuilder()
                 .addReplacedSegments(lost.getName())
                 .addSubstitutes(lost.toBuilder().setName("a1-p0-998"));
@@ -117,6 +111,60 @@ class LostSegmentTest extends ReaderFixture {
         AWAIT.until(() ->
                 readCountFailure(reader, FakeCluster.COLLECTION_ID + 1, 1_000).isEmpty());
         verifyKeywordLane(reader, snapshotTs);
+    }
+
+    /** Returns the manifest with a substitute for the segment of the lost {@code object}. */
+    private PartitionManifest.Builder addPartialRepair(Path object) throws IOException {
+        PartitionManifest.Builder manifest = cluster.controller.getManifest(0).toBuilder();
+        SegmentInfo lost = manifest.getSegments(0);
+        SegmentInfo substitute = lost.toBuilder().setName("a1-p0-999").build();
+        for (SegmentFile file : lost.getFilesList()) {
+            Path source = object.resolveSibling(SegmentFiles.getFileName(lost, file));
+            Files.copy(
+                    source.equals(object) ? directory.resolve("backup") : source,
+                    object.resolveSibling(SegmentFiles.getFileName(substitute, file)));
+        }
+        manifest.getPartialRepairBuilder()
+                .addReplacedSegments(lost.getName())
+                .addSubstitutes(substitute)
+                .addExcludedCollectionIds(FakeCluster.COLLECTION_ID + 1);
+        return manifest;
+    }
+
+    @Test
+    void aFullDiskCausesNoReloadThatWouldFreeOnlySubstitutes() throws Exception {
+        AtomicLong freeBytes = new AtomicLong(1 << 30);
+        Path segmentDirectory = directory.resolve("keyword-reader/keyword-reader/segments");
+        DiskLimits.registerDirectory(segmentDirectory, new DiskSpace(freeBytes::get, 1 << 30, 4), null);
+        long snapshotTs = cluster.writeRecords(600);
+        Path object = loseSegment(_ -> true);
+        PartitionManifest.Builder manifest = addPartialRepair(object);
+        cluster.controller.setManifest(manifest);
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+        AWAIT.untilAsserted(() -> verifyKeywordLane(reader, snapshotTs));
+
+        // The reader still has the lost segment's other files.
+        for (SegmentFile file : manifest.getSegments(0).getFilesList()) {
+            String name = SegmentFiles.getFileName(manifest.getSegments(0), file);
+            if (!object.endsWith(name)) {
+                Files.copy(
+                        object.resolveSibling(name),
+                        segmentDirectory.resolve("0").resolve(name));
+            }
+        }
+        freeBytes.set(1);
+        SegmentInfo.Builder added = manifest.getSegments(0).toBuilder()
+                .setName("a1-p0-997")
+                .setAfterTs(manifest.getFlushedTs())
+                .setThroughTs(manifest.getFlushedTs());
+        for (SegmentFile.Builder file : added.getFilesBuilderList()) {
+            file.setSizeBytes(Long.BYTES);
+            Files.write(
+                    object.resolveSibling(SegmentFiles.getFileName(added.build(), file.build())), new byte[Long.BYTES]);
+        }
+        cluster.controller.setManifest(manifest.addSegments(added).setVersion(manifest.getVersion() + 10));
+
+        AWAIT.during(Duration.ofSeconds(2)).untilAsserted(() -> verifyKeywordLane(reader, snapshotTs));
     }
 
     @Test

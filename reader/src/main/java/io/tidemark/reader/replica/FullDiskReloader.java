@@ -70,7 +70,7 @@ final class FullDiskReloader {
         Path directory = segmentDirectory.resolve(Integer.toString(replica.getPartition()));
         Map<Path, SegmentFile> obsoleteFiles = new HashMap<>(replica.getIndex().listFiles());
         long missingBytes = 0;
-        for (SegmentInfo segment : view.getManifest(replica.getPartition()).getSegmentsList()) {
+        for (SegmentInfo segment : replica.selectSegments(view.getManifest(replica.getPartition()))) {
             for (SegmentFile file : SegmentFiles.listRequiredFiles(segment, components)) {
                 Path path = directory.resolve(SegmentFiles.getFileName(segment, file));
                 obsoleteFiles.remove(path);

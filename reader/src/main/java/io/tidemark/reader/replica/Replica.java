@@ -404,9 +404,7 @@ final class Replica {
             // The repair has changed since this installation was scheduled, and the replica is reloaded.
             return;
         }
-        List<SegmentInfo> segments = new ArrayList<>(
-                (usesSubstitutes ? PartialRepairs.applySubstitutes(manifest) : manifest).getSegmentsList());
-        segments.removeAll(listInfos(omittedSegments));
+        List<SegmentInfo> segments = selectSegments(manifest);
         List<SegmentObject> objects = listRequiredObjects(segments);
         Set<Path> corruptFiles = new HashSet<>();
         while (!isRetired) {
@@ -442,6 +440,14 @@ final class Replica {
                 throw e;
             }
         }
+    }
+
+    /** Returns the segments that this replica installs for {@code manifest}. */
+    List<SegmentInfo> selectSegments(PartitionManifest manifest) {
+        List<SegmentInfo> segments = new ArrayList<>(
+                (usesSubstitutes ? PartialRepairs.applySubstitutes(manifest) : manifest).getSegmentsList());
+        segments.removeAll(listInfos(omittedSegments));
+        return segments;
     }
 
     /** A power loss shortens many files, and each installation verifies all files before the next short one again. */

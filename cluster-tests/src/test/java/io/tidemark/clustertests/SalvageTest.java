@@ -153,6 +153,16 @@ class SalvageTest {
         Path moved = Files.move(object, directory.resolve("moved"));
         cacheNodes.forEach(cluster::restartNode);
         await().atMost(TIMEOUT).until(() -> client.listLosses().size() == 1);
+        assertThat(runCommand(
+                                "recover",
+                                "--object-store=" + store,
+                                "--collection=tickets",
+                                "--as=salvaged",
+                                "--salvage",
+                                "--latest",
+                                "--report-directory=" + directory)
+                        .requirePartialRecovery())
+                .containsPattern("\"source\": \"salvaged\", \"if_unchanged_after_ts\": \\d+");
         // The command creates its copy after it has read the partition.
         BrokerProxy proxy = new BrokerProxy(cluster.getBrokers().getFirst(), (request, _) -> {
             if (!request.method().matches("GET|HEAD") && moved.toFile().renameTo(object.toFile())) {
@@ -162,7 +172,13 @@ class SalvageTest {
         });
 
         CommandResult result = proxy.runCommand(
-                "recover", "--object-store=" + store, "--replace", "--salvage", "--report-directory=" + directory);
+                "recover",
+                "--object-store=" + store,
+                "--collection=tickets",
+                "--replace",
+                "--salvage",
+                "--latest",
+                "--report-directory=" + directory);
 
         assertThat(scanContent(client, "tickets")).containsOnlyKeys("t1");
         assertThat(result.errors()).contains("is no longer lost");

@@ -46,6 +46,8 @@ final class CollectionRecovery implements Closeable {
     private @Nullable UnflushedChanges unflushedChanges;
     private @Nullable CollectionBuilder builder;
     private int copiedPartitionCount;
+    /** The start of the run, or 0 if the target cluster had no collection with the source's name then. */
+    private long nameExistedTs;
 
     /** @param condition names the collection that had the target name when the run began */
     CollectionRecovery(
@@ -66,6 +68,10 @@ final class CollectionRecovery implements Closeable {
 
     RecoveryPoint getPoint() {
         return point;
+    }
+
+    void setNameExistedTs(long startTs) {
+        nameExistedTs = startTs;
     }
 
     /** Moves the point to the present, if the target cluster, which wrote the checkpoint, still has the collection. */
@@ -90,7 +96,7 @@ final class CollectionRecovery implements Closeable {
 
     /** Reads all writes that are acknowledged by now, and returns the end of their range. */
     private long readChanges(long afterTs, Consumer<ChangesResponse.Change> consumer) {
-        long latestTs = client.getStatusJson().path("latest_ts").asLong();
+        long latestTs = readLatestTs();
         long throughTs = afterTs;
         do {
             ChangesResponse page = client.getChanges(collection.getName(), throughTs, CHANGE_PAGE_SIZE);
@@ -218,15 +224,17 @@ final class CollectionRecovery implements Closeable {
         }
     }
 
-    /** The copy is meant to take the place of a live collection, which a repair may have made whole since its partition was read. */
-    private void checkNotRepaired(@Nullable ObjectStore liveStore) throws IOException {
-        if (liveStore == null || omittedSegments.isEmpty()) {
-            return;
+    /** Returns true if the copy lacks rows of a collection that the target cluster still has. */
+    private boolean omitsRowsOfLiveCollection() {
+        if (omittedSegments.isEmpty()) {
+            return false;
         }
         CollectionInfo live = client.listCollections().get(collection.getName());
-        if (live == null || live.createdTs() != collection.getCreatedTs()) {
-            return;
-        }
+        return live != null && live.createdTs() == collection.getCreatedTs();
+    }
+
+    /** The copy is meant to take the place of a live collection, which a repair may have made whole since its partition was read. */
+    private void checkNotRepaired(ObjectStore liveStore) throws IOException {
         List<SegmentLoss> losses = client.listLosses();
         for (OmittedSegment segment : omittedSegments) {
             if (segment.isRepaired(collection, losses, liveStore)) {
@@ -260,9 +268,7 @@ final class CollectionRecovery implements Closeable {
                 formatTs(point.getCompleteThroughTs()),
                 point.isSnapshot() ? "and none after it" : "and parts of those through " + point.getLostAfterTs(),
                 lines.isEmpty() ? "" : "; EXCEPT:"));
-        if (options.salvages
-                && hasOmissions()
-                && !options.getTargetName(collection).equals(collection.getName())) {
+        if (options.salvages && hasOmissions() && !keepsName()) {
             lines.add(describeSwitch());
         }
         return lines;
@@ -271,29 +277,45 @@ final class CollectionRecovery implements Closeable {
     /** The collection accepts writes again if its objects return, and a switch without the condition would discard those. */
     private String describeSwitch() {
         String name = options.getTargetName(collection);
-        String guard = unflushedChanges == null ? "" : ", \"if_unchanged_after_ts\": " + point.getLostAfterTs();
+        long guardTs = unflushedChanges == null ? nameExistedTs : point.getLostAfterTs();
+        String guard = guardTs == 0 ? "" : ", \"if_unchanged_after_ts\": " + guardTs;
         return "  To switch, send the reported writes to '" + name + "', and then POST {\"source\": \"" + name + "\""
                 + guard + "} to /v1/collections/" + collection.getName() + "/replace";
     }
 
     private boolean replacesOwnSource() {
-        return unflushedChanges != null && options.getTargetName(collection).equals(collection.getName());
+        return unflushedChanges != null && keepsName();
+    }
+
+    private boolean keepsName() {
+        return options.getTargetName(collection).equals(collection.getName());
+    }
+
+    private long readLatestTs() {
+        return client.getStatusJson().path("latest_ts").asLong();
     }
 
     /** The controller also refuses for a record that is void or may be another collection's, so the feed decides. */
     private void commitPublication(CollectionBuilder target, @Nullable ObjectStore liveStore) throws IOException {
+        ObjectStore damagedStore = liveStore != null && omitsRowsOfLiveCollection() ? liveStore : null;
+        boolean isGuarded = replacesOwnSource() || (damagedStore != null && keepsName());
         for (int count = 1; ; count++) {
             try {
-                ReplaceCondition current =
-                        replacesOwnSource() ? condition.withIfUnchangedAfterTs(checkNoLaterWrites()) : condition;
-                checkNotRepaired(liveStore);
+                // A collection accepts no write while its segment is lost, so the check covers the time before this
+                // timestamp.
+                ReplaceCondition current = isGuarded
+                        ? condition.withIfUnchangedAfterTs(replacesOwnSource() ? checkNoLaterWrites() : readLatestTs())
+                        : condition;
+                if (damagedStore != null) {
+                    checkNotRepaired(damagedStore);
+                }
                 target.publishCollection(current);
                 return;
             } catch (TidemarkClientException refusal) {
                 if (!refusal.getCode().equals("collection_exists")) {
                     throw refusal;
                 }
-                if (!replacesOwnSource() || count == MAX_PUBLICATION_COUNT) {
+                if (!isGuarded || count == MAX_PUBLICATION_COUNT) {
                     throw new UnrecoverableCollectionException("collection '" + options.getTargetName(collection)
                             + "' has changed during the recovery, perhaps by another run, and stays as it is: "
                             + refusal.getError().message());

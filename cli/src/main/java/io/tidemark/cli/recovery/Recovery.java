@@ -104,7 +104,11 @@ public final class Recovery implements Closeable {
         boolean isOwnStore = checkpoint.getSnapshotTs() == 0
                 && checkpoint.getClusterId().equals(status.path("cluster_id").asString());
         readsLiveStore = isOwnStore && options.checkpointKey == null && options.snapshotTs == null;
+        Set<String> existingNames = options.salvages ? client.listCollections().keySet() : Set.of();
         runStep(List.copyOf(unfinished), recovery -> {
+            if (existingNames.contains(recovery.getPoint().collection().getName())) {
+                recovery.setNameExistedTs(status.path("latest_ts").asLong());
+            }
             if (options.salvages && isOwnStore && options.snapshotTs == null && !options.isLatest) {
                 recovery.readUnflushedChanges(
                         RecoveryPoint.findLatest(checkpoint, recovery.getPoint().collection()),

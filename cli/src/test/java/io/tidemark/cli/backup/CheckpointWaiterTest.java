@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
@@ -46,13 +47,15 @@ class CheckpointWaiterTest {
                 TidemarkClient client = new TidemarkClient(List.of(
                         URI.create("http://localhost:" + broker.getAddress().getPort())))) {
             store = opened;
+            List<String> messages = new CopyOnWriteArrayList<>();
 
-            Checkpoint checkpoint = new CheckpointWaiter(client, store, Duration.ofSeconds(10), _ -> {})
+            Checkpoint checkpoint = new CheckpointWaiter(client, store, Duration.ofSeconds(30), messages::add)
                     .awaitCheckpoint()
                     .content();
 
             assertThat(CheckpointWaiter.findBlocker(checkpoint, 100)).isEmpty();
             assertThat(pinnedTimestamps).isEmpty();
+            assertThat(messages).noneMatch(message -> message.startsWith("warning"));
         } finally {
             broker.stop(0);
         }
@@ -60,6 +63,11 @@ class CheckpointWaiterTest {
 
     private void handleRequest(HttpExchange exchange) throws IOException {
         try (exchange) {
+            if ("commit_deadline_ts=0".equals(exchange.getRequestURI().getQuery())) {
+                sendResponse(exchange, 410, """
+                        {"error": {"code": "commit_deadline_passed", "message": "latest timestamp %d", "retryable": false}}""".formatted(latestTs));
+                return;
+            }
             String path = exchange.getRequestURI().getPath();
             long ts = latestTs;
             if (path.equals("/v1/admin/flush")) {
@@ -73,10 +81,14 @@ class CheckpointWaiterTest {
             } else if (exchange.getRequestMethod().equals("DELETE")) {
                 pinnedTimestamps.remove(Long.parseLong(path.substring(path.lastIndexOf('/') + 1)));
             }
-            exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write("""
-                    {"pin_id": "%1$d", "snapshot_ts": %1$d, "expires_ts": 0, "hold_changes": false, "flush_ts": %1$d}""".formatted(ts).getBytes(UTF_8));
+            sendResponse(exchange, 200, """
+                    {"pin_id": "%1$d", "snapshot_ts": %1$d, "expires_ts": 0, "hold_changes": false, "flush_ts": %1$d}""".formatted(ts));
         }
+    }
+
+    private static void sendResponse(HttpExchange exchange, int status, String body) throws IOException {
+        exchange.sendResponseHeaders(status, 0);
+        exchange.getResponseBody().write(body.getBytes(UTF_8));
     }
 
     private long flushPartition() throws IOException {

@@ -45,7 +45,7 @@ final class JsonApi implements AutoCloseable {
                 .toList();
     }
 
-    private InputStream sendBytes(String method, String path, byte[] body) {
+    InputStream sendBytes(String method, String path, byte[] body) {
         HttpRequest request = HttpRequest.newBuilder(broker.resolve(path))
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
                 .build();

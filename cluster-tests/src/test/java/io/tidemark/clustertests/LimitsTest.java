@@ -2,10 +2,12 @@ package io.tidemark.clustertests;
 
 import static io.tidemark.clustertests.LargestRequests.createList;
 import static io.tidemark.clustertests.LargestRequests.padNumber;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Futures;
 import io.tidemark.api.Limits;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.Document;
@@ -14,17 +16,22 @@ import io.tidemark.client.WriteRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -206,6 +213,85 @@ class LimitsTest {
         sendBatch("search", Map.of("query", "a kettle", "highlight", true));
         sendBatch("get", Map.of("ids", createList(30, id -> "d" + id)));
         sendBatch("write", Map.of("patches", List.of(Map.of("id", "d0", "attributes", Map.of("open", true)))));
+    }
+
+    /** The other fields of these operations are numbers and flags, whose cost does not depend on a body's size. */
+    @Test
+    void operatorRequestsWithTheLongestStrings() {
+        createCollection(Map.of());
+        JsonNode document = api.sendRequest("GET", "/openapi.json", null);
+        UnaryOperator<JsonNode> resolver = schema ->
+                schema.has("$ref") ? document.at(schema.get("$ref").asString().substring(1)) : schema;
+        List<String> fieldNames = new ArrayList<>();
+        document.get("paths")
+                .forEachEntry((route, methods) -> methods.forEachEntry((method, operation) -> {
+                    JsonNode schema = resolver.apply(operation.at("/requestBody/content/application~1json/schema"));
+                    schema.path("properties").forEachEntry((name, property) -> {
+                        if (operation.at("/tags/0").asString().equals("documents")
+                                || !resolver.apply(property)
+                                        .path("type")
+                                        .toString()
+                                        .contains("string")) {
+                            return;
+                        }
+                        Map<String, Object> body = new HashMap<>();
+                        for (JsonNode required : schema.path("required")) {
+                            boolean isString = schema.get("properties")
+                                    .get(required.asString())
+                                    .path("type")
+                                    .toString()
+                                    .contains("string");
+                            body.put(required.asString(), isString ? "a" : 1);
+                        }
+                        body.put(name, createLongestString());
+                        fieldNames.add(name);
+                        requireShortRefusals(
+                                name,
+                                () -> api.sendRequest(
+                                                method.toUpperCase(Locale.ROOT),
+                                                route.replace("/v1/collections/{name}", path),
+                                                body)
+                                        .toString());
+                    });
+                }));
+        assertThat(fieldNames).contains("source", "origin", "update", "node", "new", "copy");
+    }
+
+    @Test
+    void batchLinesAtTheSizeLimit() {
+        createCollection(Map.of());
+        String longest = createLongestString();
+        for (String line : List.of("{\"path\": \"/%s\"}", "{\"path\": \"/v1/collections/%s/search\"}", "{\"%s\": 1}")) {
+            byte[] body = (line.replace("%s", longest) + "\n{}").getBytes(UTF_8);
+            requireShortRefusals(
+                    line,
+                    () -> new String(api.sendBytes("POST", "/v1/batch", body).readAllBytes(), UTF_8));
+        }
+
+        assertThat(api.sendBatch(
+                        path + "/get",
+                        addSnapshot(Map.of("ids", createList(250, id -> id + "a".repeat(250)))),
+                        BATCH_SIZE))
+                .hasSize(BATCH_SIZE)
+                .containsOnly(200);
+    }
+
+    /** Its first character makes a Java string take two bytes for each. */
+    private static String createLongestString() {
+        return "\u20ac" + "a".repeat(Limits.MAX_REQUEST_BYTES - 200);
+    }
+
+    /** Sends {@code request} three times at once. Each response must be an error that does not repeat the body. */
+    private static void requireShortRefusals(String description, Callable<String> request) {
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<String> response : createList(3, _ -> threads.submit(request))) {
+                String body = Futures.getUnchecked(response);
+                assertThat(body.length())
+                        .as("the response's length for %s", description)
+                        .isLessThan(2_000);
+                assertThat(body).as(description).contains("\"error\"").doesNotContain("\"internal\"");
+            }
+        }
     }
 
     @Test

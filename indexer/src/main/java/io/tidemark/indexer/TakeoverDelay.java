@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
  */
 final class TakeoverDelay {
     static final Duration MIN_TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
+    static final Duration MAX_TIMEOUT = Duration.ofHours(1);
 
     private final LongSupplier flushProgress;
     private long timeoutNanos;
@@ -22,8 +22,14 @@ final class TakeoverDelay {
         this.flushProgress = flushProgress;
     }
 
-    /** Each call doubles the timeout, so that it comes to exceed the other process's time between two flushes. */
+    /**
+     * Each call doubles the timeout, so that it comes to exceed the other process's time between two flushes. The doubling
+     * starts again after {@link #MAX_TIMEOUT} without a conflict.
+     */
     void startDelay(long nowNanos) {
+        if (nowNanos - observationNanos - timeoutNanos > MAX_TIMEOUT.toNanos()) {
+            timeoutNanos = 0;
+        }
         timeoutNanos = Math.clamp(2 * timeoutNanos, MIN_TIMEOUT.toNanos(), MAX_TIMEOUT.toNanos());
         observedProgress = flushProgress.getAsLong();
         observationNanos = nowNanos;

@@ -24,6 +24,20 @@ class TakeoverDelayTest {
     }
 
     @Test
+    void timeoutDoublesAfterARecentDelayButNotAfterAnOldOne() {
+        delay.startDelay(0);
+        assertThat(delay.hasEnded(TIMEOUT_NANOS)).isTrue();
+        long startNanos = TakeoverDelay.MAX_TIMEOUT.toNanos();
+        delay.startDelay(startNanos);
+        assertThat(delay.hasEnded(startNanos + TIMEOUT_NANOS)).isFalse();
+        assertThat(delay.hasEnded(startNanos + 2 * TIMEOUT_NANOS)).isTrue();
+
+        delay.startDelay(3 * startNanos);
+
+        assertThat(delay.hasEnded(3 * startNanos + TIMEOUT_NANOS)).isTrue();
+    }
+
+    @Test
     void eachDelayDoublesTheTimeout() {
         delay.startDelay(0);
         delay.startDelay(0);

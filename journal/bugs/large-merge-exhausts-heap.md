@@ -9,4 +9,4 @@ that restarts selects the same merge again. Readers merge their runs with the sa
 
 A maximum segment size would be a true bound, but only a merge with the oldest segment removes deleted rows, and erasure depends on that. I did not build it.
 
-**Test.** `LargeMergeTest`. **Cost.** A merge takes about 130 bytes of native memory a row instead of 100, so a partition's size is still limited by its indexer's memory.
+**Test.** `LargeMergeTest`. **Cost.** A merge takes about 130 bytes of native memory a row instead of 100, which [now has a limit](n80-merge-exhausts-native-memory.md).

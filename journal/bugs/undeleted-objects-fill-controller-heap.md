@@ -12,4 +12,4 @@ objects are retired. Forgetting old entries would need no refusal, but erasures 
 
 **Test.** `ControllerStateTest.undeletedObjectsCountTowardsTheRetainedMemory`.
 
-**Open.** N80's other half stands: [a merge's native memory grows with its rows](large-merge-exhausts-heap.md). A bound needs a maximum segment size, which I did not attempt.
+N80's other half is [a merge's native memory](n80-merge-exhausts-native-memory.md).

@@ -59,6 +59,13 @@ public record JvmOptions(Set<Role> roles, int coreCount, long memoryMebibytes, b
         return Math.max(MIN_INDEX_MEBIBYTES, isMachineShared ? Math.min(mebibytes, memoryMebibytes / 20) : mebibytes);
     }
 
+    /** Returns the native memory of all running merges. It leaves a third of the free memory to the page cache. */
+    public long computeMergeMebibytes(long heapMebibytes, long indexMebibytes) {
+        long freeMebibytes = memoryMebibytes - heapMebibytes - indexMebibytes - JVM_OVERHEAD_MEBIBYTES;
+        return Math.max(
+                0, isMachineShared ? Math.min(freeMebibytes * 2 / 3, memoryMebibytes / 8) : freeMebibytes * 2 / 3);
+    }
+
     /** Segments need the rest of the memory. */
     public long computeMaxHeapMebibytes() {
         boolean isIndexer = roles.contains(Role.INDEXER);

@@ -55,6 +55,14 @@ final class JvmOptionsTest {
     }
 
     @Test
+    void mergesGetAPartOfTheMemoryThatRemains() {
+        JvmOptions options = new JvmOptions(Set.of(Role.INDEXER), 2, 4096, false);
+
+        assertThat(options.computeMergeMebibytes(1024, 853)).isEqualTo(1138);
+        assertThat(options.computeMergeMebibytes(1024, 4000)).isZero();
+    }
+
+    @Test
     void limitsInliningOnlyWhereCoresAreScarce() {
         String limit = "-XX:InlineSmallCode=500";
         assertThat(new JvmOptions(READER, 2, 8000, false).listOptions(List.of()))

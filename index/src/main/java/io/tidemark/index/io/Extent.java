@@ -3,6 +3,7 @@ package io.tidemark.index.io;
 import static io.tidemark.index.io.BlockChecksums.BLOCK_BYTES;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The states of 64 consecutive blocks of a {@link ResidentFile}. Each {@code blocks} value has one bit for each. The monitor also
@@ -29,6 +30,13 @@ final class Extent {
     @GuardedBy("this")
     private boolean isQueued;
 
+    /** For each block, the renewable reads that held it at their last renewal. Null while there are none. */
+    @GuardedBy("this")
+    private int @Nullable [] retainerCounts;
+
+    @GuardedBy("this")
+    private long retainedBlocks;
+
     Extent(ResidentFile file, int index) {
         this.file = file;
         this.index = index;
@@ -45,6 +53,19 @@ final class Extent {
         }
         inactiveBlocks &= ~blocks;
         file.setActiveBlocks(index, loadedBlocks & ~inactiveBlocks);
+    }
+
+    /** Adds {@code readCount}, which is 1 or -1, to the reads that retain each of {@code blocks}. */
+    synchronized void addRetainer(long blocks, int readCount) {
+        int[] counts = retainerCounts == null ? new int[Long.SIZE] : retainerCounts;
+        long previousBytes = countBytes(retainedBlocks);
+        for (long remaining = blocks; remaining != 0; remaining &= remaining - 1) {
+            int block = Long.numberOfTrailingZeros(remaining);
+            counts[block] += readCount;
+            retainedBlocks = counts[block] > 0 ? retainedBlocks | (1L << block) : retainedBlocks & ~(1L << block);
+        }
+        retainerCounts = retainedBlocks == 0 ? null : counts;
+        ResidentMemory.addRetainedBytes(countBytes(retainedBlocks) - previousBytes);
     }
 
     /** The file has loaded {@code blocks} and counted them as resident, before any use of the extent. */

@@ -26,8 +26,6 @@ public final class ProtectedRead implements AutoCloseable {
     private int depth;
     private boolean isRenewable;
     private final RetainedBlocks retainedBlocks = new RetainedBlocks();
-    /** The size of {@link #retainedBlocks} at the last renewal. */
-    private long retainedBytes;
 
     private ProtectedRead() {}
 
@@ -82,15 +80,8 @@ public final class ProtectedRead implements AutoCloseable {
         long epoch = EPOCH.get();
         if (read.retainsBlocks() && epoch != read.startEpoch) {
             // The old epoch protects the blocks until they are active. Any later deactivation is above the new one.
-            read.setRetainedBytes(read.retainedBlocks.activateBlocks());
+            read.retainedBlocks.activateBlocks();
             read.startEpoch = epoch;
-        }
-    }
-
-    private void setRetainedBytes(long sizeBytes) {
-        if (sizeBytes != retainedBytes) {
-            ResidentMemory.addRetainedBytes(sizeBytes - retainedBytes);
-            retainedBytes = sizeBytes;
         }
     }
 
@@ -128,8 +119,7 @@ public final class ProtectedRead implements AutoCloseable {
         if (--depth == 0) {
             startEpoch = IDLE;
             isRenewable = false;
-            retainedBlocks.clear();
-            setRetainedBytes(0);
+            retainedBlocks.releaseBlocks();
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.index.io;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
@@ -28,7 +29,7 @@ public final class ResidentMemory {
     private static final Duration POLL_INTERVAL = Duration.ofNanos(200_000);
 
     private static final AtomicLong RESIDENT_BYTES = new AtomicLong();
-    /** The sum of what each renewable read held at its last renewal. */
+    /** The blocks that any renewable read held at its last renewal. */
     private static final AtomicLong RETAINED_BYTES = new AtomicLong();
 
     private static final LongAdder LOADED_BYTES = new LongAdder();
@@ -117,6 +118,11 @@ public final class ResidentMemory {
     static void recordEviction(long sizeBytes) {
         RESIDENT_BYTES.addAndGet(-sizeBytes);
         EVICTED_BYTES.add(sizeBytes);
+    }
+
+    @VisibleForTesting
+    static long getRetainedBytes() {
+        return RETAINED_BYTES.get();
     }
 
     static void addRetainedBytes(long sizeBytes) {

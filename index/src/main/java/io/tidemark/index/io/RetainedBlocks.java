@@ -1,7 +1,5 @@
 package io.tidemark.index.io;
 
-import static io.tidemark.index.io.BlockChecksums.BLOCK_BYTES;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +15,9 @@ final class RetainedBlocks {
     private long[] blockMasks = {};
     private int mergedCount;
 
+    /** What {@link Extent#addRetainer} has counted for this read. */
+    private Map<Extent, Long> countedMasks = new HashMap<>();
+
     void addBlocks(Extent extent, long blocks) {
         int count = extents.size();
         if (count > 0 && extents.get(count - 1).equals(extent)) {
@@ -31,17 +32,20 @@ final class RetainedBlocks {
         }
     }
 
-    /** Returns the size of the blocks in bytes. They must still be loaded. */
-    long activateBlocks() {
+    /** Also counts the blocks as retained, until {@link #releaseBlocks}. They must still be loaded. */
+    void activateBlocks() {
         if (extents.size() > mergedCount) {
             mergeEntries();
         }
-        long blockCount = 0;
         for (int index = 0; index < extents.size(); index++) {
-            extents.get(index).activateBlocks(blockMasks[index]);
-            blockCount += Long.bitCount(blockMasks[index]);
+            Extent extent = extents.get(index);
+            extent.activateBlocks(blockMasks[index]);
+            long addedBlocks = blockMasks[index] & ~countedMasks.getOrDefault(extent, 0L);
+            if (addedBlocks != 0) {
+                extent.addRetainer(addedBlocks, 1);
+                countedMasks.merge(extent, addedBlocks, (left, right) -> left | right);
+            }
         }
-        return blockCount * BLOCK_BYTES;
     }
 
     private void mergeEntries() {
@@ -56,7 +60,15 @@ final class RetainedBlocks {
         });
     }
 
-    void clear() {
+    void releaseBlocks() {
+        if (!countedMasks.isEmpty()) {
+            countedMasks.forEach((extent, blocks) -> extent.addRetainer(blocks, -1));
+            countedMasks = new HashMap<>();
+        }
+        clear();
+    }
+
+    private void clear() {
         extents.clear();
         mergedCount = 0;
     }

@@ -12,6 +12,7 @@ import io.tidemark.index.attribute.KeyMerger;
 import io.tidemark.index.filter.AttributeIndex;
 import io.tidemark.index.filter.PositionSet;
 import io.tidemark.index.io.NativeIntArray;
+import io.tidemark.index.io.ScratchArena;
 import io.tidemark.index.spi.Rows;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -64,7 +65,7 @@ public final class AttributeIndexWriter {
         List<Input> inputs = new ArrayList<>(segments);
         inputs.removeIf(input -> input.rowMap().stream().allMatch(row -> row < 0));
         int[] rows = listUnindexedRows(rowCount, inputs);
-        try (Arena arena = Arena.ofConfined()) {
+        try (Arena arena = ScratchArena.createConfined()) {
             for (int start = 0, end = 0; start < rows.length; start = end) {
                 AttributeInverter chunk = new AttributeInverter();
                 while (end < rows.length && !chunk.isFull()) {
@@ -116,7 +117,7 @@ public final class AttributeIndexWriter {
         long maxFieldCount = prefixes.stream().mapToLong(KeyDictionary::size).sum();
         try (FieldDirectoryWriter directory = new FieldDirectoryWriter(output, maxFieldCount)) {
             for (KeyMerger fields = new KeyMerger(prefixes); fields.advanceKey(); ) {
-                try (Arena arena = Arena.ofConfined()) {
+                try (Arena arena = ScratchArena.createConfined()) {
                     List<FieldMergeInput> parts = new ArrayList<>();
                     for (int i = 0; i < fields.matchCount; i++) {
                         Input input = inputs.get(fields.inputs[i]);

@@ -5,6 +5,7 @@ import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.io.NativeLongList;
+import io.tidemark.index.io.ScratchArena;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.stored.Compression;
@@ -34,7 +35,6 @@ final class SegmentBuilder implements AutoCloseable {
     private final RowsFileWriter rowsWriter;
     private boolean areFilesKept;
 
-    @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
     SegmentBuilder(
             Path directory,
             String name,
@@ -50,7 +50,7 @@ final class SegmentBuilder implements AutoCloseable {
         this.components = components;
         rowsOutput = SegmentFiles.createFile(directory, name, SegmentFiles.ROWS_EXTENSION, RowsSection.FORMAT_VERSION);
         this.runner = runner;
-        arena = runner.getThreadCount() == 1 ? Arena.ofConfined() : Arena.ofShared();
+        arena = ScratchArena.createArena(runner.getThreadCount());
         rowsWriter = new RowsFileWriter(inputs, rowsOutput, arena);
     }
 

@@ -2,6 +2,7 @@ package io.tidemark.index.stored;
 
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.NativeIntArray;
+import io.tidemark.index.io.ScratchArena;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import java.io.IOException;
@@ -46,7 +47,7 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
             int rowCount, List<Input<StoredText>> inputs, Compression compression, IndexOutput output)
             throws IOException {
         long bodyStart = output.getFilePointer();
-        try (Arena arena = Arena.ofConfined()) {
+        try (Arena arena = ScratchArena.createConfined()) {
             MemorySegment origins = arena.allocate(Columns.LONG, rowCount);
             for (int input = 0; input < inputs.size(); input++) {
                 invertRowMap(input, inputs.get(input).rowMap(), origins);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.index.io.MemoryReader;
 import io.tidemark.index.io.PackedColumn;
+import io.tidemark.index.io.ScratchArena;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -68,7 +69,7 @@ public final class ValueColumn {
 
     public static void writeColumn(MergedValues values, Compression compression, IndexOutput output)
             throws IOException {
-        try (Arena arena = Arena.ofConfined()) {
+        try (Arena arena = ScratchArena.createConfined()) {
             new ValueColumnWriter(values, compression, output, arena).writeColumn();
         }
     }

@@ -82,6 +82,34 @@ class ResidentFileTest {
     }
 
     @Test
+    void blockThatSeveralReadsRetainCountsOnce() throws Exception {
+        try (Arena arena = Arena.ofShared();
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            ResidentFile file = openFile(arena);
+            try (var _ = ProtectedRead.beginRenewableRead()) {
+                assertThat(retainBlocks(file, 0, 50)).isEqualTo(50);
+                assertThat(retainBlocks(file, 0, 100)).isEqualTo(100);
+                Future<Long> overlappingRead = executor.submit(() -> {
+                    try (var _ = ProtectedRead.beginRenewableRead()) {
+                        return retainBlocks(file, 20, 100);
+                    }
+                });
+                assertThat(overlappingRead.get()).isEqualTo(120);
+                assertThat(retainBlocks(file, 0, 1)).isEqualTo(100);
+            }
+            assertThat(ResidentMemory.getRetainedBytes()).isZero();
+        }
+    }
+
+    /** Returns the number of blocks that all reads retain afterwards. */
+    private static long retainBlocks(ResidentFile file, long firstBlock, long blockCount) {
+        file.loadRange(file.getContent(), firstBlock * BLOCK_BYTES, blockCount * BLOCK_BYTES);
+        ProtectedRead.advanceEpoch();
+        ProtectedRead.renewRead();
+        return ResidentMemory.getRetainedBytes() / BLOCK_BYTES;
+    }
+
+    @Test
     void concurrentReadsAreExactWhileAPreloadedFileIsEvicted() throws Exception {
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             for (int round = 0; round < 100; round++) {

@@ -2,6 +2,7 @@ package io.tidemark.index.keyword.segment;
 
 import io.tidemark.index.attribute.RowRange;
 import io.tidemark.index.io.PackedColumn;
+import io.tidemark.index.io.ScratchArena;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.postings.PostingBuffer;
 import io.tidemark.index.keyword.postings.PostingsEncoder;
@@ -31,7 +32,7 @@ final class BlockWriter {
 
     /** Writes the block of the new segment's {@code sourceRange}, and returns the offset of its footer. */
     long writeBlock(RowRange sourceRange, List<Input<Block>> inputs) throws IOException {
-        try (Arena arena = Arena.ofConfined()) {
+        try (Arena arena = ScratchArena.createConfined()) {
             int rowCount = sourceRange.getRowCount();
             LengthOrder order = new LengthOrder(sourceRange, inputs, arena);
             long rowsOffset = getOffset();

@@ -4,6 +4,7 @@ import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
 
 import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.io.ProtectedRead;
+import io.tidemark.index.io.ScratchArena;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.Rows;
@@ -48,7 +49,7 @@ public final class VectorFileWriter {
             throws IOException {
 
         List<TablePlan> plans;
-        try (Arena arena = runner.getThreadCount() == 1 ? Arena.ofConfined() : Arena.ofShared()) {
+        try (Arena arena = ScratchArena.createArena(runner.getThreadCount())) {
             VectorFileWriter writer = new VectorFileWriter(new MergeInputs(rows, inputs, arena), output);
             plans = writer.planTables(rows, minListRowCount);
             for (TablePlan plan : plans) {

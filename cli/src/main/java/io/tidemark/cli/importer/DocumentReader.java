@@ -149,6 +149,9 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
                     throw new ImportException(
                             fileName, "an export file is restored as it is; remove the column options");
                 }
+                if (!charset.equals(StandardCharsets.UTF_8)) {
+                    throw new ImportException(fileName, "an export file is UTF-8; import it without --encoding");
+                }
                 ExportFileReader.readOperations(fileName, reader, exportSink);
             } else if (JSON_START.matcher(start).lookingAt()) {
                 JsonRowReader.readRows(fileName, reader, rowSink);

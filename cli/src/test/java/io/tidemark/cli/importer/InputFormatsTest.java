@@ -497,6 +497,20 @@ class InputFormatsTest {
     }
 
     @Test
+    void refusesAnotherEncodingForAnExport() {
+        String export = """
+                {"tidemark_export":{"format":1,"collection":"c","snapshot_ts":1,"settings":{"partitions":1}}}
+                {"id":"a","text":"Müller"}
+                {"tidemark_export_end":{"document_count":1,"delete_count":0}}
+                """;
+        DocumentReader reader = new DocumentReader(mapping, ISO_8859_1);
+        assertThatThrownBy(() -> reader.readOperations(
+                        "file", new ByteArrayInputStream(export.getBytes(UTF_8)), operations::add))
+                .hasMessageContaining("--encoding");
+        assertThat(operations).isEmpty();
+    }
+
+    @Test
     void splitsTheCellsOfRepeatedColumnsButNoJsonArray() throws IOException {
         mapping = new ColumnMapping(
                 "id", List.of("text"), List.of(AttributeColumn.parseOption("tags:split")), List.of(), FeedColumns.NONE);

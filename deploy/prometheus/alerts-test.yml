@@ -36,6 +36,16 @@ tests:
       - { expr: ALERTS, eval_time: 80m, exp_samples: [] }
       - { expr: count(up), eval_time: 80m, exp_samples: [{ labels: "{}", value: 2 }] }
 
+  - name: A lag that clients see as min_ts_not_reached, and refused batches, fire TidemarkRequestsRefused
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_request_duration_seconds_count{job="a", operation="search"}', values: 0+1000x20 }
+      - { series: 'tidemark_request_errors_total{job="a", operation="search", code="min_ts_not_reached"}', values: 0+500x20 }
+      - { series: 'tidemark_request_duration_seconds_count{job="b", operation="write"}', values: 0+1000x20 }
+      - { series: 'tidemark_request_errors_total{job="b", operation="batch", code="overloaded"}', values: 0+500x20 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="TidemarkRequestsRefused", alertstate="firing"})', eval_time: 15m, exp_samples: [{ labels: "{}", value: 2 }] }
+
   - name: Only the API port of a broker fires TidemarkBrokerDown
     interval: 1m
     input_series:

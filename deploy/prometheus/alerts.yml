@@ -26,8 +26,8 @@ groups:
 
       - alert: TidemarkRequestsRefused
         expr: |
-          sum by (job) (rate(tidemark_request_errors_total{operation=~"search|get|write",
-            code=~"overloaded|too_stale|unavailable|deadline_exceeded|commit_unknown"}[5m]))
+          sum by (job) (rate(tidemark_request_errors_total{operation=~"search|get|write|batch",
+            code=~"overloaded|too_stale|min_ts_not_reached|unavailable|deadline_exceeded|commit_unknown"}[5m]))
           > 0.01 * sum by (job) (rate(tidemark_request_duration_seconds_count{operation=~"search|get|write"}[5m]))
         for: 5m
         labels: { severity: critical }

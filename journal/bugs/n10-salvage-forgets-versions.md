@@ -24,4 +24,4 @@ converge in any order. A segment now records that it has no version, so collecti
 **Cost.** A script that expects 0 from a salvage must accept 3. A versioned collection, or a segment of an earlier release, takes two commands. The flag is for the whole segment, so another
 collection's versions count too. An operator who replaces the collection without sending the writes again accepts the loss of their versions.
 
-**Tests.** `SalvageTest.copiesOnlyExactDocumentsAndReportsAllOthers`, `BackupTest.aDamagedBackupPublishesOnlyASalvageWhichDoesNotCountAsARecovery`.
+**Tests.** `SalvageTest.copiesOnlyExactDocumentsAndReportsAllOthers`, `BackupTest.aDamagedBackupPublishesOnlyASalvageWhichDoesNotCountAsARecovery`. The first fails without the refusal.

@@ -199,6 +199,14 @@ public final class ReadOpener {
         return collections.getCollection(name, deadline);
     }
 
+    /** Returns true if a partition of the collection has no responsive replica in {@code lane}. */
+    boolean hasOutage(String name, Lane lane) {
+        Collection collection = view.findCollection(name);
+        return collection != null
+                && outages.detectOutages(
+                        new BatchScope(lane, collection.getId(), 0, listPartitions(collection)), System.nanoTime());
+    }
+
     long findEpochId(SnapshotRead read) {
         return Epochs.findEpochId(view.getEpochHistory(), read.getSnapshotTs());
     }

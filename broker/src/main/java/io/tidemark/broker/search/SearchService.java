@@ -21,6 +21,8 @@ import java.util.concurrent.TimeUnit;
 public final class SearchService {
     private final ClusterView view;
     private final ReadOpener opener;
+    private final VectorOutageQuota outageQuota =
+            new VectorOutageQuota(Runtime.getRuntime().maxMemory());
     private final FreshnessProof freshness;
     private final long retentionMs;
     private final CursorCodec codec;
@@ -43,10 +45,23 @@ public final class SearchService {
         boolean canBeListing = unparsedRequest.mode() == SearchMode.HYBRID && unparsedRequest.canBeListing();
         SearchRequest request = canBeListing ? parseQuery(name, unparsedRequest, deadline) : unparsedRequest;
         timer.finishStage("parse");
-        long queryDigest = CursorCodec.computeQueryDigest(name, request);
         boolean omitsVectorLane =
                 request.omitsVectorLane() || (canBeListing && request.terms().isEmpty());
         List<Lane> lanes = (omitsVectorLane ? SearchMode.KEYWORD : request.mode()).getRequiredLanes();
+        return outageQuota.runSearch(
+                memory,
+                () -> lanes.contains(Lane.VECTOR) && opener.hasOutage(name, Lane.VECTOR),
+                () -> searchLanes(name, request, lanes, deadline, memory, timer));
+    }
+
+    private SearchPage searchLanes(
+            String name,
+            SearchRequest request,
+            List<Lane> lanes,
+            Deadline deadline,
+            Reservation memory,
+            StageTimer timer) {
+        long queryDigest = CursorCodec.computeQueryDigest(name, request);
         if (request.cursor() != null) {
             Cursor cursor = codec.decodeCursor(request.cursor(), request);
             cursor.checkRequest(queryDigest, request.snapshot());

@@ -1,0 +1,15 @@
+# Hybrid searches that waited for a dead vector lane held the keyword lane's memory
+
+`waiting_hybrid_searches_refuse_keyword_facets`. **Found by** the independent tester of the answers and brokers.
+
+**Symptom.** With the only vector reader killed, five hybrid searches a second with a filter of 400 kB and `timeout_ms` 30,000 got their collection's scans and keyword facets `overloaded` after 26 s.
+
+**Cause.** A search keeps its parsed body while it waits for a snapshot. The [earlier fix](paused-vector-lane-refuses-keyword.md) separated the lanes' read limits, but not their memory.
+
+**Fix.** The searches that arrive while one of their partitions has no responsive vector replica share an eighth of the heap, and one collection gets three quarters of that. A search that does not fit gets `unavailable` at once.
+
+**Cost.** Such a search no longer waits for the lane's return, and a search of over 4 KiB checks its partitions' replicas once more.
+
+**Not covered.** A vector replica that responds but lags is no outage, so the searches that wait for it can still fill their collection's share.
+
+**Test.** `VectorOutageQuotaTest`. Only the script covers its use by a real search.

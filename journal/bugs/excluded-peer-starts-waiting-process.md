@@ -8,8 +8,10 @@ excluded `log-2`, which was only cut off, and `log-1` went on with the first pro
 **Fix.** After a peer's first reply, the run asks the peers that replied earlier again. It thus starts only if each peer knows it as the latest run after all others have recorded it.
 [Stored generations](restarted-peers-forget-generations.md) also keep the first process from acting without a new run.
 
-**What remains.** If the second process has already started, it and the excluded member are a working majority, and the exclusion creates another. No protocol can prevent that, because the operator has replaced the reply of a member.
+**What remains** (`exclusion_beside_second_process`). If the second process has already started, it and the excluded member are a working majority, and the exclusion creates another.
+No protocol can prevent that. No message crosses the partition, so each side has the inputs of a run in which it must commit: the second process and `log-2` those of a crash of `log-1`, and the first
+process and `log-1` those of the loss of both other machines, which is what the command is for. Only the operator can tell the runs apart.
 
 **Cost.** One more status request at each start. A member also waits for a peer that has replied, and then fails before the other peer's first reply.
 
-**Test.** `SupersededRunTest.waitingRunAsksTheFirstPeerAgainAfterTheSecondHasReplied`.
+**Test.** `SupersededRunTest.waitingRunAsksTheFirstPeerAgainAfterTheSecondHasReplied`. `SplitAddressTest.exclusionOfAMemberThatIsOnlyCutOffCreatesNoSecondMajority` is expected to fail.

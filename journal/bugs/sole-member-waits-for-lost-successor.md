@@ -7,9 +7,11 @@ The second new node waited for it for good. Writes went on.
 
 **Fix.** An unresponsive successor is marked as lost while an earlier outgoing member leads under the present membership. That leader has every committed entry. The request already accepted that evidence.
 
-**What remains.** A successor that fails between its admission and the original's removal is one of two voters, so the group has no leader until it returns. The tester saw that in 6 of 21 kills
-0.2 to 0.6 s after the request. Any handover from one voter to another has a moment that needs the new one.
+**What remains** (`lost_successor_stops_sole_member`). A successor that fails between its admission and the original's removal is one of two voters, so the group has no leader until it returns. The tester saw that in 6 of 21 kills
+0.2 to 0.6 s after the request. No complete fix exists. The successor must be able to commit alone once it has the original's consent, and the original cannot tell a successor that died
+before that message from one that has it, and is cut off. It must not commit in the second run, and so cannot in the first. Before that consent, the original could safely return to a configuration of itself. That would only
+shorten the window, and was not built: Ratis has no change of configuration without a majority, so we would have to write the entry into its log.
 
 **Cost.** None.
 
-**Test.** `GroupCoordinatorTest.replacedSuccessorOfASoleMemberIsLostWhileThatMemberLeads`.
+**Test.** `GroupCoordinatorTest.replacedSuccessorOfASoleMemberIsLostWhileThatMemberLeads`. `SoleMemberHandoverTest` is expected to fail.

@@ -8,21 +8,26 @@ import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.tidemark.raft.RaftGroupFixture.ListState;
 import io.tidemark.raft.RaftGroupFixture.Node;
+import io.tidemark.raft.proto.ExcludeMemberRequest;
+import io.tidemark.raft.proto.RaftServiceGrpc;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Member 0 has two processes. Both peers restart and reach the former one. Then one of them reaches the later one. */
+/** Member 0 has two processes. Each peer can resolve its address to either of them. */
 class SplitAddressTest {
     @TempDir
     Path root;
@@ -104,6 +109,34 @@ class SplitAddressTest {
             restoreLink(group.nodes[index / 3], index % 3);
         }
         group.checkReplication(values);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "exclusion_beside_second_process", message = "whether the former process commits too")
+    void exclusionOfAMemberThatIsOnlyCutOffCreatesNoSecondMajority() {
+        RatisMember laterRun = findRun(group.nodes[0]);
+        cutLink(group.nodes[0], 1);
+        cutLink(group.nodes[1], 2);
+        cutLink(group.nodes[2], 1);
+        RatisMember supersededRun = findRun(formerNode);
+        group.nodes[1].context().redirectChannel(group.addresses.get(0), "127.0.0.1:" + formerServer.getPort());
+        restoreLink(formerNode, 1);
+        assertThat(tryCommit("later", group.nodes[0], laterRun, group.nodes[2])).isTrue();
+        RatisMember formerRun = AWAIT.alias("the former process's wait for node 2")
+                .until(
+                        () -> findRun(formerNode),
+                        run -> run != null
+                                && !run.equals(supersededRun)
+                                && run.getGuard().listPendingMembers().equals(Set.of(group.addresses.get(2))));
+
+        var _ = RaftServiceGrpc.newBlockingStub(group.nodes[1].context().getChannel(group.addresses.get(0)))
+                .excludeMember(ExcludeMemberRequest.newBuilder()
+                        .setAddress(group.addresses.get(2))
+                        .build());
+
+        assertThat(tryCommit("former", formerNode, formerRun, group.nodes[1]))
+                .as("whether the former process commits too")
+                .isFalse();
     }
 
     /** Returns false once {@code run} has ended. The next run waits for the peer that its process cannot reach. */

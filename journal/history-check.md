@@ -141,3 +141,39 @@ The tester's runs had 6 exclusions, 4 replacements and 9 common clock steps of 7
 The tester found `reconnected_broker_loses_writes` by reading. No history shows it, because it needs an outage of `log_retention` and 5 minutes.
 
 **Not covered.** The self-test plants nothing for highlights, P10 or liveness. The merged checker has not run the `dev` topology or `--injectors 0`, and run 302 was started by root.
+
+### Changes of membership
+
+A later tester added topologies with spares, five controllers, a sole member, and separate controller and log nodes, and four optional faults. A `move` is a `replace-member` of a running, killed, paused or cut-off node,
+usually with a second fault within 1.6 s. `second_move` replaces the new node in turn, `exclude_and_move` follows the runbook for a lost machine, and `duplicate` starts a process that no peer reaches with a member's address.
+
+These are its runs of a development build, before generations were [stored](bugs/restarted-peers-forget-generations.md), on four cores that often had two runs at once. None had a violation.
+
+| Seed | Topology | Faults | Acknowledged writes |
+|---|---|---|--:|
+| 501 | Separate, with TLS and S3 | 30 of the default list, and all commands | 6,832 |
+| 502 | Three and a spare | 12 moves, 5 exclusions with a move | 2,077 |
+| 503 | Five controllers | 10 moves, 4 exclusions with a move, 6 others | 3,211 |
+| 504 | A sole member | 27 moves, 8 power losses | 1,625 |
+| 505 | Separate controller and log nodes | 24 moves, 8 exclusions with a move, 5 clock steps | 3,387 |
+| 506 | Three and two spares | 12 moves, 16 replacements of the new node | 3,733 |
+| 507 | A sole member and two spares | 21 replacements of the new node | 2,543 |
+| 508 | Separate controller and log nodes | 14 duplicates, 42 others | 4,636 |
+| 509 | Five controllers | 17 single faults of leaders | 5,467 |
+| 510 | Five controllers, with TLS and S3 | 54 of the default list, 6 reindexes | 8,017 |
+
+The merged checker then ran 150 s of the four faults with three members and two spares (seed 511), with stored generations: 1,984 acknowledged writes, and no violation.
+
+Of the ten, only run 501 waited for its pending purges. Two moves in run 505 met the open bug `replacement_stalls_after_restart`, and run 507 showed [two others](bugs/sole-member-waits-for-lost-successor.md).
+
+**A false report.** An earlier history had six early expiries just below a reindex's publication. The five that were printed are permitted; the sixth could not be checked. The checker knew a publication only from a write within 15 s.
+Hiding the acknowledgments of the 20 s after each publication gave 77 such reports in run 510, and none once the checker also accepted the `published_ts` that a reindex prints. The merged version accepts that only
+from a command that ended within those 15 s, so that a running reindex excuses nothing. It was not tried on that history.
+
+**Leads.**
+
+- Seen once (506): a replacement took 28 s after all other log nodes lost power while the old one was paused. The controllers and the shards each waited for that node in turn. The runbook says 13 s for writes.
+- Seen once (509): a write gap of 2.4 s when a leader of five was cut off from two log nodes and the broker only. That run's other gaps were at most 0.6 s.
+- From the code: a sole member's controller group moves, and the old node deletes that log, while a large shard is still being copied.
+- From the code: `set-log-shards` can put a shard on both a spare and the node that it is to replace. `replace-member` then refuses that spare.
+- Not run: reverted machines, split DNS, reachable duplicates of log-only nodes, duplicates with TLS, two or four controllers, the Python and Java clients, and `--large-requests`.

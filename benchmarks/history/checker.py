@@ -4,6 +4,7 @@ import bisect
 import collections
 import itertools
 import json
+import math
 import re
 
 import numpy as np
@@ -168,6 +169,16 @@ class HistoryChecker:
             require(position_ts, "switch", f"A fresh read failed with {event['response']}")
             latest_ts = self.get_acknowledged_ts(event["end"] + 15)
             is_replaced = any(position_ts < ts <= latest_ts for ts in self.generations[event["collection"]])
+            # Without a write in those 15 s, the output of a command that ended by then names the publication.
+            is_replaced |= any(
+                command.get("end", math.inf) < event["end"] + 15
+                and command["start"] < event["end"]
+                and position_ts < int(ts)
+                for command in self.events["command"]
+                for ts in re.findall(
+                    rf"Reindexed '{event['collection']}'.*published_ts (\d+)", command.get("output", "")
+                )
+            )
             is_skipped = "snapshot_ts" in request and self.is_skipped_by_fault(event)
             retention_s = parse_seconds(
                 self.settings["log_retention" if "after_ts" in request else "snapshot_retention"]

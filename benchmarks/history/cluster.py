@@ -67,6 +67,17 @@ COMBINED_TOPOLOGY = {
     "node-2": "controller,log,indexer,broker,keyword-reader",
     "node-3": "broker,vector-reader",
 }
+SERVER_TOPOLOGY = {"vector": "vector-reader,indexer", "server": "keyword-reader,broker"}
+# A node whose name starts with "spare" is in no Raft group at first.
+MEMBER_TOPOLOGIES = {
+    "three": dict.fromkeys(("log-0", "log-1", "log-2", "spare"), "controller,log"),
+    "three-two-spares": dict.fromkeys(("log-0", "log-1", "log-2", "spare-0", "spare-1"), "controller,log"),
+    "sole-two-spares": dict.fromkeys(("log-0", "spare-0", "spare-1"), "controller,log"),
+    "five": dict.fromkeys(("log-0", "log-1", "log-2", "log-3", "log-4", "spare"), "controller,log"),
+    "sole": {"log-0": "controller,log", "spare": "controller,log"},
+    "split": dict.fromkeys(("control-0", "control-1", "control-2", "spare-control"), "controller")
+    | dict.fromkeys(("log-0", "log-1", "log-2", "spare-log"), "log"),
+}
 DEV_TOPOLOGY = {"dev": "controller,log,indexer,broker,keyword-reader,vector-reader"}
 
 
@@ -87,7 +98,9 @@ class Cluster:
             )
             for index, (name, roles) in enumerate(roles_by_name.items())
         ]
-        self.controller_addresses = [node.address for node in self.get_nodes("controller")]
+        self.controller_addresses = [
+            node.address for node in self.get_nodes("controller") if not node.name.startswith("spare")
+        ]
         self.is_dev = roles_by_name is DEV_TOPOLOGY
         self.store_disk = None if has_s3 or self.is_dev else Disk(directory / "store")
         self.store_directory = (
@@ -116,7 +129,13 @@ class Cluster:
             )
             self.headers = {"Authorization": f"Bearer {(credentials / 'admin.key').read_text().strip()}"}
             self.tls_context = ssl.create_default_context(cafile=credentials / "ca.pem")
+        spares = [node for node in self.nodes if node.name.startswith("spare")]
         for node in self.nodes:
+            if node not in spares:
+                self.start_node(node)
+        if spares:
+            wait_until(lambda: len((self.get_status() or {}).get("raft_groups", [])) > 1, 240, "log shards")
+        for node in spares:
             self.start_node(node)
         if problem := self.wait_until_healthy(240):
             raise RuntimeError(f"The cluster did not start: {problem}")
@@ -197,7 +216,7 @@ class Cluster:
         (temporary_path := self.get_clock_path(node).with_suffix(".new")).write_text(f"{offset_s:+d}\n")
         temporary_path.replace(self.get_clock_path(node))
 
-    def start_node(self, node):
+    def start_node(self, node, duplicate_directory=None):
         command = [
             LAUNCHER,
             "node",
@@ -232,6 +251,28 @@ class Cluster:
             }
             if not self.get_clock_path(node).exists():
                 self.set_clock_offset(node, 0)
+        if duplicate_directory:
+            # A second machine with the node's address: it can call the peers, but receives no call.
+            command = [
+                f"--data-directory={duplicate_directory}" if part.startswith("--data-directory") else part
+                for part in command
+            ]
+            prefix = [
+                "strace",
+                "-f",
+                "--seccomp-bpf",
+                "-qq",
+                "-o",
+                "/dev/null",
+                "-e",
+                "trace=bind",
+                "-e",
+                "inject=bind:retval=0",
+            ]
+            with self.get_log_path(node).with_suffix(".duplicate").open("ab") as log_file:
+                return subprocess.Popen(
+                    [*prefix, *command], stdout=log_file, stderr=log_file, env=environment, start_new_session=True
+                )
         with self.get_log_path(node).open("ab") as log_file:
             node.process = subprocess.Popen(
                 command,
@@ -241,6 +282,7 @@ class Cluster:
                 env=environment,
                 group=node.group_id if has_namespaces() else None,
             )
+        return node.process
 
     def signal_node(self, node, signal_number):
         if node.is_running():

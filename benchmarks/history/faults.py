@@ -11,7 +11,7 @@ import time
 
 import network
 import store_proxy
-from cluster import LAUNCHER
+from cluster import LAUNCHER, MEMBER_TOPOLOGIES
 from machine import allocate_port, has_namespaces
 
 NODE_FAULTS = [
@@ -76,15 +76,16 @@ PRIVILEGED_FAULTS = {
     "total_power_loss",
     "exclusion",
 } - {"deleted_lock"}
+MOVE_FAULTS = ["move", "second_move", "exclude_and_move"]
 # These run only if --faults names them.
-OPTIONAL_FAULTS = ["replacement", "clock_step", "common_clock_step"]
+OPTIONAL_FAULTS = ["duplicate", *MOVE_FAULTS, "replacement", "clock_step", "common_clock_step"]
 
 
 def find_missing_requirement(fault, options):
     """Returns what the fault needs and this run lacks, or None."""
     if fault in PRIVILEGED_FAULTS and not has_namespaces():
         return "root"
-    if fault in ("syscall_errors", "failed_fsync") and not shutil.which("strace"):
+    if fault in ("syscall_errors", "failed_fsync", "duplicate") and not shutil.which("strace"):
         return "strace"
     if fault in ("store_proxy", "store_cut") and options.directory_store:
         return "S3"
@@ -95,6 +96,12 @@ def find_missing_requirement(fault, options):
         return "replicas"
     if fault == "replacement" and options.topology != "separate":
         return "--topology separate"
+    if fault in MOVE_FAULTS and not (options.topology in MEMBER_TOPOLOGIES and options.injectors == 1):
+        return f"--injectors 1 and a --topology of {list(MEMBER_TOPOLOGIES)}"
+    if fault == "second_move" and not options.topology.endswith("two-spares"):
+        return "a --topology with two spares"
+    if fault == "exclude_and_move" and options.topology.startswith("sole"):
+        return "replicas"
     if fault in OPTIONAL_FAULTS and not options.no_tls:
         return "--no-tls"
     return None
@@ -137,6 +144,8 @@ class FaultInjector:
 
     def choose_node(self):
         role = self.generator.choice(self.options.fault_roles)
+        if role == "raft":
+            return self.generator.choice([node for node in self.cluster.nodes if node.has_raft])
         if role == "leader":
             return (
                 self.cluster.get_leader(self.generator.choice(["controller", "controller", "log-0", "log-1"]))
@@ -389,6 +398,146 @@ class FaultInjector:
         threading.Thread(target=self.release_raft_disk_lock, daemon=True).start()
         return event
 
+    def choose_move(self):
+        """Returns a member, and a node with its roles that is in no group. That node may have been a member before."""
+        while not (status := self.cluster.get_status()):
+            time.sleep(0.3)
+        addresses = {address for group in status["raft_groups"] for address in group["members"]}
+        pairs = [
+            (old, new)
+            for old in self.cluster.nodes
+            for new in self.cluster.nodes
+            if old.address in addresses and new.address not in addresses and old.roles == new.roles
+        ]
+        old, new = self.generator.choice(pairs)
+        return old, new, [group for group in status["raft_groups"] if old.address in group["members"]]
+
+    def request_move(self, old, new, timeout_s, is_complete):
+        deadline = time.monotonic() + timeout_s
+        while True:
+            result = self.cluster.send_request(
+                "POST", "/v1/admin/replace-member", {"old": old.address, "new": new.address}, timeout_s=8
+            )
+            if result[0] == 200 and not (is_complete and result[1]["pending_groups"]):
+                return None
+            if time.monotonic() > deadline:
+                return result
+            time.sleep(0.2)
+
+    def finish_move(self, old, new, event):
+        if result := self.request_move(old, new, 70, True):
+            groups = (self.cluster.get_status() or {}).get("raft_groups")
+            self.recorder.report_violation("liveness", f"{time.strftime('%T')} {event}: {result} {groups}")
+        if "controller" in old.roles and self.options.topology != "sole":
+            self.cluster.controller_addresses = [
+                new.address if address == old.address else address for address in self.cluster.controller_addresses
+            ]
+        elif "controller" in old.roles:
+            self.cluster.controller_addresses = [new.address]
+
+    def inject_move(self):
+        """Replaces a member, and disturbs one or all Raft nodes meanwhile. Needs --injectors 1."""
+        cluster, generator, is_sole = self.cluster, self.generator, self.options.topology.startswith("sole")
+        old, new, groups = self.choose_move()
+        raft_nodes = self.shared.acquire_nodes([node for node in cluster.nodes if node.has_raft])
+        old_state = "running" if is_sole else generator.choice(["running", "running", "killed", "paused", "cut", "cut"])
+        event = self.recorder.add_event("fault", fault="move", nodes=[old.name, new.name])
+        if old_state == "cut":
+            others = generator.choice([cluster.nodes, cluster.get_nodes("controller"), generator.sample(raft_nodes, 2)])
+            cluster.set_rules("old", self.create_rules(generator.choice(NETWORK_FAULTS[:6]), [old], others))
+            time.sleep(generator.choice([0, 4]))
+        elif old_state != "running":
+            cluster.kill_node(old) if old_state == "killed" else cluster.signal_node(old, signal.SIGSTOP)
+            time.sleep(generator.choice([0, 4]))
+        refusal = self.request_move(old, new, 20, False)
+        time.sleep(delay_s := generator.choice([0, 0.1, 0.2, 0.4, 0.7, 1.2]) * generator.uniform(0.7, 1.3))
+        addresses = {address for group in groups for address in group["members"]} | {new.address}
+        running = [n for n in raft_nodes if n.address in addresses and (n is not old or old_state == "running")]
+        fault = generator.choice(
+            ["none", "kill", "power_loss", "pause", "isolate", "all_power_loss", "terminate"]
+            + ([] if is_sole else ["empty_disk", "old_disk"])
+        )
+        target = generator.choice(running)
+        event["details"] = f"old {old_state}, {fault} of {target.name} after {delay_s:.2f} s, refusal {refusal}"
+        print(f"{time.strftime('%T')} starting the move of {old.name} to {new.name}: {event['details']}")
+        if fault == "all_power_loss":
+            self.cut_power(running)
+        elif fault == "isolate":
+            self.apply_rules(self.create_rules(generator.choice(NETWORK_FAULTS), [target], cluster.nodes))
+        elif fault != "none":
+            self.inject_node_fault(fault, target)
+        if old_state != "running":
+            if generator.random() < 0.6 and self.request_move(old, new, 25, True):
+                event["details"] += ", INCOMPLETE without the old node"
+            cluster.set_rules("old", [])
+            cluster.start_node(old) if old_state == "killed" else cluster.signal_node(old, signal.SIGCONT)
+        self.finish_move(old, new, event)
+        self.shared.busy_nodes.difference_update(raft_nodes)
+        return event
+
+    def inject_second_move(self):
+        """Replaces the new node of a replacement in turn, after a fault of it. Needs two spares."""
+        cluster, generator = self.cluster, self.generator
+        old, new, groups = self.choose_move()
+        raft_nodes = self.shared.acquire_nodes([node for node in cluster.nodes if node.has_raft])
+        addresses = {address for group in groups for address in group["members"]}
+        last = next(node for node in raft_nodes if node.address not in addresses and node is not new)
+        event = self.recorder.add_event("fault", fault="second_move", nodes=[old.name, new.name, last.name])
+        is_sole = len(addresses) == 1
+        is_old_paused = not is_sole and generator.random() < 0.4
+        if is_old_paused:
+            cluster.signal_node(old, signal.SIGSTOP)
+            time.sleep(generator.choice([0, 4]))
+        self.request_move(old, new, 20, False)
+        time.sleep(delay_s := generator.choice([0, 0.05, 0.1, 0.2, 0.3, 0.5]) * generator.uniform(0.7, 1.3))
+        fault = generator.choice(["none", "kill", "pause", "cut"])
+        event["details"] = f"old is paused: {is_old_paused}, {fault} of the new node after {delay_s:.2f} s"
+        print(f"{time.strftime('%T')} starting {event['nodes']}: {event['details']}")
+        if fault == "kill":
+            cluster.kill_node(new)
+        elif fault == "pause":
+            cluster.signal_node(new, signal.SIGSTOP)
+        elif fault == "cut":
+            cluster.set_rules("new", self.create_rules(generator.choice(NETWORK_FAULTS[:6]), [new], cluster.nodes))
+        time.sleep(generator.choice([0, 0, 4]))
+        if refusal := self.request_move(new, last, 10, False):
+            event["details"] += f", REFUSED {refusal}"
+        elif generator.random() < 0.5 and self.request_move(new, last, 25, True):
+            event["details"] += ", INCOMPLETE without the failed nodes"
+        cluster.set_rules("new", [])
+        cluster.signal_node(old, signal.SIGCONT)
+        cluster.start_node(new) if fault == "kill" else cluster.signal_node(new, signal.SIGCONT)
+        cluster.controller_addresses = [new.address if a == old.address else a for a in cluster.controller_addresses]
+        self.finish_move(new, last, event)
+        self.shared.busy_nodes.difference_update(raft_nodes)
+        return event
+
+    def inject_exclude_and_move(self):
+        """Follows the runbook after the loss of one member and the restart of others. The lost one returns last."""
+        cluster, generator = self.cluster, self.generator
+        old, new, groups = self.choose_move()
+        raft_nodes = self.shared.acquire_nodes([node for node in cluster.nodes if node.has_raft])
+        peers = sorted({address for group in groups for address in group["members"]} - {old.address})
+        restarted = [cluster.get_node(address) for address in generator.sample(peers, generator.choice([1, 2]))]
+        event = self.recorder.add_event("fault", fault="exclude_and_move", nodes=[old.name, new.name])
+        is_paused = generator.random() < 0.4
+        event["details"] = f"old is paused: {is_paused}, restarted {[node.name for node in restarted]}"
+        print(f"{time.strftime('%T')} starting to exclude {old.name}: {event['details']}")
+        cluster.signal_node(old, signal.SIGSTOP) if is_paused else cluster.kill_node(old)
+        self.cut_power(restarted)
+        for node in restarted:
+            command = [LAUNCHER, "exclude-member", "--node", node.address, "--lost-member", old.address]
+            for _ in range(8):
+                time.sleep(2)
+                if (result := subprocess.run(command, capture_output=True, text=True)).returncode == 0:
+                    break
+            else:
+                self.recorder.report_violation("liveness", f"exclude-member on {node.name}: {result.stderr[-300:]}")
+        self.finish_move(old, new, event)
+        cluster.signal_node(old, signal.SIGCONT) if is_paused else cluster.start_node(old)
+        self.shared.busy_nodes.difference_update(raft_nodes)
+        return event
+
     def create_rules(self, fault, left, right):
         return {
             "isolate": network.create_partition_rules(left, right),
@@ -467,7 +616,7 @@ class FaultInjector:
                 fault, nodes[0], event := self.recorder.add_event("fault", fault=fault, nodes=[nodes[0].name])
             )
             self.shared.busy_nodes.difference_update(nodes)
-        elif fault in ("exclusion", "replacement"):
+        elif fault in ("exclusion", "replacement", *MOVE_FAULTS):
             if not (event := getattr(self, f"inject_{fault}")()):
                 return None
         elif fault in NETWORK_FAULTS or fault == "split":
@@ -486,6 +635,27 @@ class FaultInjector:
                 details=f"{kind} {'all' if right is cluster.nodes else ' '.join(node.name for node in right)}",
             )
             self.apply_rules(self.create_rules(kind, left, right))
+        elif fault == "duplicate":
+            # The second process has an empty or a cloned disk, and runs during other faults.
+            node = self.choose_node()
+            event = self.recorder.add_event("fault", fault=fault, nodes=[node.name])
+            shutil.rmtree(directory := cluster.directory / "temporary" / "duplicate", ignore_errors=True)
+            if is_clone := generator.random() < 0.6:
+                cluster.signal_node(node, signal.SIGSTOP)
+                subprocess.run(["cp", "-a", node.data_directory, directory], check=True)
+                cluster.signal_node(node, signal.SIGCONT)
+            event["details"] = f"is a clone: {is_clone}"
+            print(f"{time.strftime('%T')} starting a duplicate of {node.name}, which {event['details']}")
+            process = cluster.start_node(node, directory)
+            try:
+                time.sleep(generator.choice([2, 6]))
+                for _ in range(3):
+                    self.inject_fault(generator.choice(["kill", "pause", "pause", "isolate", "power_loss", "split"]))
+                    time.sleep(generator.choice([1, 5]))
+            finally:
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal.SIGKILL)
+                process.wait()
         elif fault == "clock_step":
             node, offset_s = (
                 generator.choice(cluster.nodes),

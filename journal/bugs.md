@@ -8,7 +8,9 @@ and D numbers are disagreements between documents.
 | Bug | Test | Journal |
 |---|---|---|
 | `n1_rollback_during_garbage_collection`, the rest: S3 | `StoreFaultSimulationTest` | [entry](bugs/n1-rollback-during-garbage-collection.md) |
-| `n2_loaded_rows_not_repaired`, the rest of N2 | `known-bugs/n2_loaded_rows_not_repaired.py` | [entry](bugs/n2-loaded-rows-not-repaired.md) |
+| `n2_loaded_rows_without_backup`, the rest of N2 | `known-bugs/n2_loaded_rows_without_backup.py` | [entry](bugs/n2-loaded-rows-not-repaired.md) |
+| N8: the loss of all controllers; N13: copied disks; N14: a diverged controller | `ClusterIdentityTest`, `StoreOwnershipTest`, `SnapshotContinuityTest` | [entry](bugs/limits-of-clocks-and-copies.md) |
+| `n16_stopped_clocks_answer_stale`, the rest: the readers are stopped too | `FreshnessProofTest` | [entry](bugs/n16-stopped-clocks-answer-stale.md) |
 | N9: a tight delay shortens the copy hold | `ErasureSettingsTest` | [entry](bugs/n9-tight-delay-shortens-copy-hold.md) |
 | `n6_delayed_http_request_undoes_later_ones`, the rest: a proxy holds a request with its connection open | `LateRequestTest` | [entry](bugs/n6-delayed-http-request-undoes-later-ones.md) |
 | `previous_release_exports_empty_texts`; a fix was removed | `ClientCommandsTest`, `LegacyCommandsTest` | [entry](bugs/previous-release-exports-empty-texts.md) |
@@ -19,9 +21,8 @@ and D numbers are disagreements between documents.
 | `n32_restart_beside_lost_member_stops_writes` and [`replacement_stalls_after_restart`](bugs/replacement-stalls-after-restart.md); a fix of each was removed | `RestartBesideLostMemberTest` | [entry](bugs/n32-restart-beside-lost-member-stops-writes.md) |
 | `n56_failover_on_slow_disks`, the rest | `StorageSyncTest` | [entry](bugs/n56-failover-on-slow-disks.md) |
 | K35, and the rest of `n27_lost_segment_stops_erasure`: a lost segment delays erasure | `DamageRecordsTest` | [entry](bugs/k35-lost-segment-delays-erasure.md) |
-| N28, the rest: a reindex delays every erasure; also the rest of [`pin_during_reindex_keeps_earlier_delete`](bugs/pin-during-reindex-keeps-earlier-delete.md) | `ErasuresTest` | [entry](bugs/n28-reindex-restarts-erasure-delay.md) |
-| A void batch enters the log during a purge, the rest | `ShardMemberTest` | [entry](bugs/late-void-batch-enters-log-after-purge.md) |
-| `lost_history_excludes_intact_collection` | `StoreFaultSimulationTest` | [entry](bugs/lost-history-excludes-intact-collection.md) |
+| N28, the rest: a reindex delays every purge; also the rest of [`pin_during_reindex_keeps_earlier_delete`](bugs/pin-during-reindex-keeps-earlier-delete.md) | `ErasuresTest` | [entry](bugs/n28-reindex-restarts-erasure-delay.md) |
+| `backup_and_purge_wait_for_each_other`, the rest | `CatalogHistoryTest` | [entry](bugs/backup-and-purge-wait-for-each-other.md) |
 | K23, the rest: an earlier release's segment that is lost before its rewrite; no fix is possible | `LostSegmentTest` | [entry](bugs/lost-segment-refuses-later-collections.md) |
 | K36, the rest: earlier releases' uploads on a server that does not list them; no fix is possible | `S3FaultTest` | [entry](bugs/k36-garbage-collection-misses-objects.md) |
 | K42, the rest, or `n36_paused_shard_stalls_other_collections`: readers wait for a paused shard | `SlowLinkTest` | [entry](bugs/n36-paused-shard-stalls-other-collections.md) |
@@ -29,14 +30,12 @@ and D numbers are disagreements between documents.
 | K46: a new cluster lacks its later capacity | `NewClusterTest` | [entry](bugs/r2-new-cluster.md) |
 | K48: latency in overload; the test covers writes, and a fix was reverted | `WriteCreditsTest` | [entry](bugs/k48-commit-latency-in-overload.md) |
 | `purge_fills_disk_and_stops_writes`, the rest: a partition that is larger than the space above the minimum | `RewriteAdmissionTest` | [entry](bugs/purge-fills-disk.md) |
-| `n50_mixed_batch_waits_for_first_collection`: a mixed batch counts as its first collection's upload; also [`mixed_batch_uploads_refuse_scan`](bugs/mixed-batch-uploads-refuse-scan.md) | `BatchUploadTest` | [entry](bugs/batch-uploads-share-one-quota.md) |
 | K51: an import delays other searches | `SearchBesideImportTest` | [entry](bugs/k51-import-delays-searches.md) |
-| K50, the rest, or `n51_slow_download_refuses_large_response`: very large responses in a heap below 1 GiB | `MemoryBudgetTest` | [entry](bugs/k50-shared-response-memory.md) |
-| `stalled_tenants_refuse_other_collection` | `ReadQueueTest` | [entry](bugs/stalled-tenants-refuse-other-collection.md) |
-| `recover_refuses_collection_published_during_pause`, the rest: a backlog on a low disk | `CheckpointWriterTest` | [entry](bugs/recover-refuses-collection-published-during-pause.md) |
+| K50, the rest: very large responses in a heap below 1 GiB | `MemoryBudgetTest` | [entry](bugs/k50-shared-response-memory.md) |
+| `recover_refuses_collection_published_during_pause`, the rest: stalled flushes on a low disk | `CheckpointWriterTest` | [entry](bugs/recover-refuses-collection-published-during-pause.md) |
 | K39's scenario, R3, K40, K69: refusals and latency near capacity | `AvailabilityTest` | [entry](scenario-runs-of-0.5.0.md) |
 
-[N8, N13, N14 and N16](bugs/limits-of-clocks-and-copies.md) have no test. [N22 to N30](security-limits.md) are judged in one file.
+[N22 to N30](security-limits.md) are judged in one file.
 
 ## Not reproduced
 

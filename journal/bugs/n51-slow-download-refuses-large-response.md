@@ -6,6 +6,7 @@
 
 **Fix.** A complete response that has an overflow is encoded into an unnamed file, releases all of its memory, and is sent from there. This holds in a batch too. No limit of the heap has changed.
 If the file cannot be written, nothing has been sent yet, and the response is sent from memory as before.
+Each block of a file has a checksum in memory, so a disk that returns other bytes ends the response, or refuses a batched request (`SpoolTest`).
 
 **Cost.** Such a response starts only once it is encoded, and documents reach the broker's disk until it is sent. The files take at most 1 GiB, and are used only while the disk has that much above its minimum.
 

@@ -11,7 +11,10 @@ Nothing bounds a merge's rows, because pins keep old versions and a partition's 
 **Fix.** They allocate from a `ScratchArena`. Once the process's arenas exceed two thirds of the memory that the heap and the index blocks leave, it maps unnamed files, whose pages the kernel can evict.
 With the limits for 4 GiB, the same merge took 1,206 MiB of anonymous memory, and 85.5 s against 84.8 s. Those are single runs on a machine with ample page cache.
 
-**Cost.** The excess takes disk space, which the choice of a merge does not foresee. Under real memory pressure such a merge pages; that was not measured.
+A review found that a page whose writeback has failed can be evicted and read back as zeros, so that the merge would publish wrong rows under a valid checksum.
+Each mapping is therefore synced after its last use, which reports any earlier failure, and the merge then fails. The times above precede that change.
+
+**Cost.** The excess is written to disk once, and takes space, which the choice of a merge does not foresee. Under real memory pressure such a merge pages; that was not measured.
 If no file can be written, it takes the memory as before, because a merge may be what frees the disk. `bulk-load` has no such limit.
 
-**Tests.** `LargeMergeTest.mergeBeyondItsNativeMemoryMapsFilesAndWritesTheSameSegment` and `JvmOptionsTest.mergesGetAPartOfTheMemoryThatRemains`.
+**Tests.** `LargeMergeTest.mergeBeyondItsNativeMemoryMapsFilesAndWritesTheSameSegment`, `mergeFailsIfItsMappedFilesCannotBeWrittenBack`, which needs root, and `JvmOptionsTest.mergesGetAPartOfTheMemoryThatRemains`.

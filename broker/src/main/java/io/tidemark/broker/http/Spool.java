@@ -16,12 +16,15 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,6 +116,9 @@ final class Spool {
     final class SpoolFile extends OutputStream {
         private final FileChannel channel;
         private final String shareName;
+        /** One for each {@link #BUFFER_BYTES}. The file is never synced, so nothing else would report a failed writeback. */
+        private final List<CRC32C> blockChecksums = new ArrayList<>();
+
         private long quotaBytes;
         private long sizeBytes;
 
@@ -140,6 +146,7 @@ final class Spool {
                 }
                 quotaBytes += missingBytes;
             }
+            addChecksums(bytes, offset, length);
             sizeBytes += callDisk(WRITE_TIMEOUT, () -> {
                 for (int count = 0; count < length; ) {
                     count += channel.write(
@@ -149,20 +156,46 @@ final class Spool {
             });
         }
 
+        private void addChecksums(byte[] bytes, int offset, int length) {
+            for (int count = 0; count < length; ) {
+                int blockOffset = (int) ((sizeBytes + count) % BUFFER_BYTES);
+                if (blockOffset == 0) {
+                    blockChecksums.add(new CRC32C());
+                }
+                int byteCount = Math.min(length - count, BUFFER_BYTES - blockOffset);
+                blockChecksums.getLast().update(bytes, offset + count, byteCount);
+                count += byteCount;
+            }
+        }
+
         byte[] readBytes(long offset, int length) throws IOException {
-            byte[] bytes = new byte[length];
             return callDisk(READ_TIMEOUT, () -> {
-                // The channel keeps a native buffer as large as its largest transfer.
+                byte[] bytes = new byte[length];
+                ByteBuffer block = ByteBuffer.allocate(BUFFER_BYTES);
                 for (int count = 0; count < length; ) {
-                    int readCount = channel.read(
-                            ByteBuffer.wrap(bytes, count, Math.min(BUFFER_BYTES, length - count)), offset + count);
-                    if (readCount < 0) {
-                        throw new EOFException();
-                    }
-                    count += readCount;
+                    readBlock((int) ((offset + count) / BUFFER_BYTES), block);
+                    int blockOffset = (int) ((offset + count) % BUFFER_BYTES);
+                    int byteCount = Math.min(length - count, BUFFER_BYTES - blockOffset);
+                    block.get(blockOffset, bytes, count, byteCount);
+                    count += byteCount;
                 }
                 return bytes;
             });
+        }
+
+        private void readBlock(int index, ByteBuffer block) throws IOException {
+            long offset = (long) index * BUFFER_BYTES;
+            block.clear().limit((int) Math.min(BUFFER_BYTES, sizeBytes - offset));
+            while (block.hasRemaining()) {
+                if (channel.read(block, offset + block.position()) < 0) {
+                    throw new EOFException();
+                }
+            }
+            CRC32C checksum = new CRC32C();
+            checksum.update(block.flip());
+            if (checksum.getValue() != blockChecksums.get(index).getValue()) {
+                throw new IOException("The block at offset " + offset + " has changed");
+            }
         }
 
         /** Does not block. Call it once. */

@@ -8,11 +8,14 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidemark.platform.DiskLimits;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,9 @@ public final class ScratchArena implements Arena {
     private MemorySegment chunk = MemorySegment.NULL;
 
     @GuardedBy("this")
+    private final Queue<MemorySegment> unverifiedMappings = new ArrayDeque<>();
+
+    @GuardedBy("this")
     private boolean hasDiskFailed;
 
     private ScratchArena(Arena arena) {
@@ -63,7 +69,7 @@ public final class ScratchArena implements Arena {
     }
 
     @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
-    public static Arena createArena(int threadCount) {
+    public static ScratchArena createArena(int threadCount) {
         return new ScratchArena(threadCount == 1 ? Arena.ofConfined() : Arena.ofShared());
     }
 
@@ -103,6 +109,7 @@ public final class ScratchArena implements Arena {
         return memory;
     }
 
+    @GuardedBy("this")
     private MemorySegment mapFile(long sizeBytes, Path directory) throws IOException {
         DiskLimits.claimSpace(directory, sizeBytes);
         try (FileChannel channel = FileChannel.open(
@@ -112,7 +119,19 @@ public final class ScratchArena implements Arena {
             for (long writtenBytes = 0; writtenBytes < sizeBytes; ) {
                 writtenBytes += channel.write(zeros.clear());
             }
-            return Columns.viewAsNative(channel.map(FileChannel.MapMode.READ_WRITE, 0, sizeBytes, arena));
+            MemorySegment mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, sizeBytes, arena);
+            unverifiedMappings.add(mapping);
+            return Columns.viewAsNative(mapping);
+        }
+    }
+
+    /**
+     * Call it after the last read of the memory. A page whose writeback has failed can be evicted and read back with older content,
+     * and only a sync reports that. It then throws {@link UncheckedIOException}, and whatever was derived from the memory is void.
+     */
+    public synchronized void verifyFiles() {
+        while (!unverifiedMappings.isEmpty()) {
+            unverifiedMappings.remove().force();
         }
     }
 
@@ -121,9 +140,13 @@ public final class ScratchArena implements Arena {
         return arena.scope();
     }
 
+    /** Also calls {@link #verifyFiles}. */
     @Override
     public synchronized void close() {
-        arena.close();
-        ALLOCATED_BYTES.addAndGet(-allocatedBytes);
+        try (arena) {
+            verifyFiles();
+        } finally {
+            ALLOCATED_BYTES.addAndGet(-allocatedBytes);
+        }
     }
 }

@@ -12,7 +12,6 @@ import io.tidemark.index.stored.Compression;
 import io.tidemark.index.work.TaskRunner;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +29,7 @@ final class SegmentBuilder implements AutoCloseable {
     private final List<IndexComponent<?>> components;
     private final boolean isRun;
     private final IndexOutput rowsOutput;
-    private final Arena arena;
+    private final ScratchArena arena;
     private final TaskRunner runner;
     private final RowsFileWriter rowsWriter;
     private boolean areFilesKept;
@@ -59,6 +58,16 @@ final class SegmentBuilder implements AutoCloseable {
     }
 
     SegmentInfo finishSegment(long afterTs, long throughTs, long expiresTs, long gcHorizonTs) throws IOException {
+        try {
+            SegmentInfo info = writeFiles(afterTs, throughTs, expiresTs, gcHorizonTs);
+            arena.verifyFiles();
+            return info;
+        } catch (UncheckedIOException failure) {
+            throw failure.getCause();
+        }
+    }
+
+    private SegmentInfo writeFiles(long afterTs, long throughTs, long expiresTs, long gcHorizonTs) throws IOException {
         rowsWriter.finishFile(isRun ? Compression.NONE : Compression.ATTRIBUTES);
         SegmentInfo.Builder info = SegmentInfo.newBuilder()
                 .setName(name)
@@ -89,19 +98,15 @@ final class SegmentBuilder implements AutoCloseable {
         return info.build();
     }
 
-    private List<SegmentFile> writeComponents(Rows rows) throws IOException {
+    private List<SegmentFile> writeComponents(Rows rows) {
         SegmentFile[] files = new SegmentFile[components.size()];
-        try {
-            runner.runTasks(files.length, index -> {
-                try {
-                    files[index] = writeComponent(components.get(index), rows);
-                } catch (IOException failure) {
-                    throw new UncheckedIOException(failure);
-                }
-            });
-        } catch (UncheckedIOException failure) {
-            throw failure.getCause();
-        }
+        runner.runTasks(files.length, index -> {
+            try {
+                files[index] = writeComponent(components.get(index), rows);
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        });
         return List.of(files);
     }
 
@@ -130,9 +135,10 @@ final class SegmentBuilder implements AutoCloseable {
 
     @Override
     public void close() {
-        arena.close();
-        if (!areFilesKept) {
-            IOUtils.closeWhileHandlingException(rowsOutput);
+        if (areFilesKept) {
+            arena.close();
+        } else {
+            IOUtils.closeWhileHandlingException(arena::close, rowsOutput);
             IOUtils.deleteFilesIgnoringExceptions(getPath(SegmentFiles.ROWS_EXTENSION));
             components.forEach(
                     component -> IOUtils.deleteFilesIgnoringExceptions(getPath(component.getFileExtension())));

@@ -2,6 +2,7 @@ package io.tidemark.index.segment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -15,6 +16,7 @@ import io.tidemark.index.keyword.KeywordComponent;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.index.vector.VectorComponent;
+import io.tidemark.testsupport.ThinFileSystem;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -96,6 +98,24 @@ class LargeMergeTest {
         assertThat(mappedFileCount).hasValueGreaterThan(1);
         assertThat(fileCounter.getAsLong()).isZero();
         assertThat(directory).isDirectoryNotContaining("glob:**/scratch-*");
+    }
+
+    @Test
+    void mergeFailsIfItsMappedFilesCannotBeWrittenBack(@TempDir Path directory, @TempDir Path diskRoot)
+            throws Exception {
+        try (ThinFileSystem disk = new ThinFileSystem(diskRoot)) {
+            SegmentWriter writer = new SegmentWriter(directory, COMPONENTS);
+            MergePolicy.Merge merge =
+                    new MergePolicy.Merge(flushSegments(writer, ROW_COUNT / 2).getSegmentsList(), true);
+            disk.fillHost();
+            ScratchArena.setLimit(new ScratchArena.Limit(0, disk.getMountPoint()));
+
+            assertThatThrownBy(() -> writer.mergeSegments("merged", merge, RETENTION))
+                    .isInstanceOf(IOException.class);
+            assertThat(directory).isDirectoryNotContaining("glob:**/merged*");
+        } finally {
+            ScratchArena.setLimit(null);
+        }
     }
 
     private static PartitionManifest flushSegments(SegmentWriter writer, int rowCount) throws IOException {

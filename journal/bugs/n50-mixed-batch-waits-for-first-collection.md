@@ -13,7 +13,7 @@ Otherwise a write without `commit_deadline_ts` could have started seconds after 
 
 **Rejected.** Reserving each line as it arrives needs no disk. But a line's length is unknown beforehand, and a request that waits for memory would keep the later ones unread.
 
-**Cost.** Documents reach a broker's disk, in files that end with their request. With 448 MiB of heap that applies to batches of over 4.6 MiB. A disk that fails during an upload gets the batch `overloaded`.
+**Cost.** Documents reach a broker's disk, [encrypted](purge-misses-spooled-response.md), in files that end with their request. With 448 MiB of heap that applies to batches of over 4.6 MiB. A disk that fails during an upload gets the batch `overloaded`.
 
 **Limits.** Without room for a file, the earlier rule applies: if the disk has under 1 GiB above its minimum, or the first collection's files have 768 MiB. The connection limit still counts a batch towards its first collection.
 

@@ -8,7 +8,7 @@
 If the file cannot be written, nothing has been sent yet, and the response is sent from memory as before.
 Each block of a file has a checksum in memory, so a disk that returns other bytes ends the response, or refuses a batched request (`SpoolTest`).
 
-**Cost.** Such a response starts only once it is encoded, and documents reach the broker's disk until it is sent. The files take at most 1 GiB, and are used only while the disk has that much above its minimum.
+**Cost.** Such a response starts only once it is encoded, and it is on the broker's disk, [encrypted](purge-misses-spooled-response.md), until it is sent. The files take at most 1 GiB, and are used only while the disk has that much above its minimum.
 
 **Still open.** A request that has the overflow for another reason keeps it: a slow chunked upload that has grown into it, or a large request that waits for its snapshot.
 So `MemoryBudgetTest.oneCollectionLeavesMemoryForAnothersVeryLargeResponse` remains an expected failure.

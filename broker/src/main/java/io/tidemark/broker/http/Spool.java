@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,6 +117,7 @@ final class Spool {
     final class SpoolFile extends OutputStream {
         private final FileChannel channel;
         private final String shareName;
+        private final SpoolCipher cipher = new SpoolCipher();
         /** One for each {@link #BUFFER_BYTES}. The file is never synced, so nothing else would report a failed writeback. */
         private final List<CRC32C> blockChecksums = new ArrayList<>();
 
@@ -147,10 +149,14 @@ final class Spool {
                 quotaBytes += missingBytes;
             }
             addChecksums(bytes, offset, length);
+            long fileOffset = sizeBytes;
             sizeBytes += callDisk(WRITE_TIMEOUT, () -> {
-                for (int count = 0; count < length; ) {
-                    count += channel.write(
-                            ByteBuffer.wrap(bytes, offset + count, Math.min(BUFFER_BYTES, length - count)));
+                for (int count = 0; count < length; count += BUFFER_BYTES) {
+                    ByteBuffer part = ByteBuffer.wrap(cipher.transformBytes(
+                            fileOffset + count, bytes, offset + count, Math.min(BUFFER_BYTES, length - count)));
+                    while (part.hasRemaining()) {
+                        channel.write(part);
+                    }
                 }
                 return length;
             });
@@ -171,31 +177,32 @@ final class Spool {
         byte[] readBytes(long offset, int length) throws IOException {
             return callDisk(READ_TIMEOUT, () -> {
                 byte[] bytes = new byte[length];
-                ByteBuffer block = ByteBuffer.allocate(BUFFER_BYTES);
                 for (int count = 0; count < length; ) {
-                    readBlock((int) ((offset + count) / BUFFER_BYTES), block);
+                    byte[] block = readBlock((int) ((offset + count) / BUFFER_BYTES));
                     int blockOffset = (int) ((offset + count) % BUFFER_BYTES);
                     int byteCount = Math.min(length - count, BUFFER_BYTES - blockOffset);
-                    block.get(blockOffset, bytes, count, byteCount);
+                    System.arraycopy(block, blockOffset, bytes, count, byteCount);
                     count += byteCount;
                 }
                 return bytes;
             });
         }
 
-        private void readBlock(int index, ByteBuffer block) throws IOException {
+        private byte[] readBlock(int index) throws IOException, GeneralSecurityException {
             long offset = (long) index * BUFFER_BYTES;
-            block.clear().limit((int) Math.min(BUFFER_BYTES, sizeBytes - offset));
+            ByteBuffer block = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, sizeBytes - offset));
             while (block.hasRemaining()) {
                 if (channel.read(block, offset + block.position()) < 0) {
                     throw new EOFException();
                 }
             }
+            byte[] content = cipher.transformBytes(offset, block.array(), 0, block.capacity());
             CRC32C checksum = new CRC32C();
-            checksum.update(block.flip());
+            checksum.update(content);
             if (checksum.getValue() != blockChecksums.get(index).getValue()) {
                 throw new IOException("The block at offset " + offset + " has changed");
             }
+            return content;
         }
 
         /** Does not block. Call it once. */

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,9 +42,24 @@ class SpoolTest {
     void changedByteFailsTheRead() throws IOException {
         assumeTrue(Files.isDirectory(DESCRIPTORS), "Only Linux can open a file that has no name");
         try (SpoolFile file = writeFile()) {
-            Files.write(findDescriptor(), new byte[] {(byte) ~content[0]}, StandardOpenOption.WRITE);
+            byte firstByte = Files.readAllBytes(findDescriptor())[0];
+            Files.write(findDescriptor(), new byte[] {(byte) ~firstByte}, StandardOpenOption.WRITE);
 
             assertThatThrownBy(() -> file.readBytes(0, 1)).hasRootCauseMessage("The block at offset 0 has changed");
+        }
+    }
+
+    @Test
+    void diskHasNoPartOfTheContent() throws IOException {
+        assumeTrue(Files.isDirectory(DESCRIPTORS), "Only Linux can open a file that has no name");
+        try (SpoolFile _ = writeFile()) {
+            byte[] stored = Files.readAllBytes(findDescriptor());
+
+            assertThat(stored).hasSameSizeAs(content);
+            assertThat(IntStream.range(0, content.length - 16)
+                            .filter(offset -> Arrays.equals(stored, offset, offset + 16, content, offset, offset + 16))
+                            .count())
+                    .isZero();
         }
     }
 

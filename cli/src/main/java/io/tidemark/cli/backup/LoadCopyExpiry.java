@@ -27,12 +27,18 @@ final class LoadCopyExpiry {
         List<Collection> dependents = checkpoint.getCollectionsList().stream()
                 .filter(collection -> Stream.concat(Stream.of(collection), collection.getReindexSourcesList().stream())
                         .anyMatch(copy::isOfCollection))
+                // A running reindex pins the snapshot of its source that a repair reads, so the backup of the source
+                // suffices.
+                .filter(collection -> copy.isOfCollection(collection) || !collection.getIsLoading())
                 .toList();
         if (dependents.isEmpty()) {
             return copy.createdTs() <= checkpoint.getSnapshotTs()
                     && !checkpoint.getLaterCollectionIdsList().contains(copy.collectionId());
         }
-        return isCommitted && dependents.stream().allMatch(this::hasAllRows);
+        // A replay needs a base that is whole for every collection of its partition.
+        return isCommitted
+                && incomplete.listCollections().isEmpty()
+                && dependents.stream().allMatch(this::hasAllRows);
     }
 
     /** A checkpoint's catalog can be slightly newer than its manifests. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.CollectionNames;
 import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.Checkpoint;
@@ -153,6 +154,38 @@ class BackupCopierTest {
         assertThat(expiry.isExpired(new LoadCopy(loading, 0, "a1-p0-1"))).isFalse();
         assertThat(expiry.isExpired(new LoadCopy(createCollection(4, "dropped").build(), 0, "a2-p0-1")))
                 .isTrue();
+    }
+
+    @Test
+    void aBackupThatLacksAnotherCollectionEndsNoLoadCopy() throws Exception {
+        replaceSegments(1);
+        runBackup(target, Duration.ZERO);
+        String descriptorKey = writeLoadCopy(evenCollections.getFirst());
+        replaceSegments(3, 4);
+        damageObject(sourceDirectory.resolve(formatKey(3)), "missing");
+
+        runBackup(target, Duration.ZERO);
+
+        assertThat(target.listKeys("")).contains(descriptorKey, formatKey(2));
+    }
+
+    @Test
+    void aRunningReindexKeepsNoCopyOfItsSourcesLoad() throws Exception {
+        replaceSegments(1);
+        runBackup(target, Duration.ZERO);
+        Collection loaded = evenCollections.getFirst();
+        String descriptorKey = writeLoadCopy(loaded);
+        evenCollections = List.of(
+                loaded,
+                createCollection(3, CollectionNames.createHiddenName("even", 0))
+                        .setIsLoading(true)
+                        .addReindexSources(loaded)
+                        .build());
+        replaceSegments(1, 4);
+
+        runBackup(target, Duration.ZERO);
+
+        assertThat(target.listKeys("")).doesNotContain(descriptorKey, formatKey(2));
     }
 
     /** Copies the segment with sequence 2, and returns the key of its descriptor. */

@@ -4,6 +4,7 @@ import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.indexer.checkpoint.LoadCopy;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -78,7 +79,8 @@ public final class BackupCopier {
         this.target = target;
         this.options = options;
         this.messages = messages;
-        this.trustsSizes = options.verification() == Verification.NEW;
+        // The run that left an announcement may have found a corrupt copy, and had no space to replace it.
+        this.trustsSizes = options.verification() == Verification.NEW && !target.hadAnnouncement();
     }
 
     /** @param retention that of {@code --keep}, which is carried out before the commit if the location accepts no more */
@@ -94,12 +96,14 @@ public final class BackupCopier {
                     return result.get();
                 }
             } catch (TargetWriteException failure) {
-                if (retention == null || hasFreedSpace) {
+                if (retention == null || (hasFreedSpace && !tryDeleteLoadCopies(checkpoint))) {
                     throw failure;
                 }
-                messages.accept("warning: cannot write to --to, which may be full: " + failure.getMessage());
-                freeSpace(checkpoint, retention);
-                hasFreedSpace = true;
+                if (!hasFreedSpace) {
+                    messages.accept("warning: cannot write to --to, which may be full: " + failure.getMessage());
+                    freeSpace(checkpoint, retention);
+                    hasFreedSpace = true;
+                }
             }
         }
     }
@@ -159,6 +163,8 @@ public final class BackupCopier {
                 options.concurrency(),
                 object -> findDefect(target.getStore(), object)
                         .ifPresent(defect -> defectsByKey.put(object.getKey(), defect)));
+        defectsByKey.forEach((key, defect) ->
+                messages.accept("warning: object " + key + " of an earlier backup is damaged: " + defect));
         if (!defectsByKey.isEmpty()) {
             // The repeated copy and its expiry must find these defects too.
             trustsSizes = false;
@@ -167,6 +173,32 @@ public final class BackupCopier {
         int deletedCount = new BackupExpiry(target, new Result(pending, 0, 0, defectsByKey))
                 .deleteBeforeCommit(retention, Set.copyOf(source.listKeys("")));
         messages.accept("Deleted " + deletedCount + " expired backups; repeating the copy");
+    }
+
+    /**
+     * The last resort for space, once the store has proved to have all that {@code pending} still needs. Such a copy repairs only
+     * with the log after it, which ends if no backup succeeds. Returns false if nothing was deleted.
+     */
+    private boolean tryDeleteLoadCopies(StoredCheckpoint pending) throws IOException, InterruptedException {
+        BackupExpiry expiry = new BackupExpiry(target, new Result(pending, 0, 0, Map.of()));
+        List<LoadCopy> copies = expiry.listRewrittenLoadCopies();
+        if (copies.isEmpty()) {
+            return false;
+        }
+        Set<String> damagedKeys = ConcurrentHashMap.newKeySet();
+        ParallelTasks.runForEach(
+                pending.listObjects().stream()
+                        .filter(object -> !finishedKeys.contains(object.getKey()))
+                        .toList(),
+                options.concurrency(),
+                object -> findDefect(source, object).ifPresent(_ -> damagedKeys.add(object.getKey())));
+        if (!damagedKeys.isEmpty()) {
+            return false;
+        }
+        expiry.deleteLoadCopiesBeforeCommit(copies);
+        messages.accept(
+                "warning: deleted the copies of loads that this backup replaces, so no repair can rebuild their rows until it succeeds; repeating the copy");
+        return true;
     }
 
     /** Returns the keys of the objects that still have no intact copy. */

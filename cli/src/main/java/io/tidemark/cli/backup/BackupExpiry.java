@@ -86,6 +86,31 @@ public final class BackupExpiry {
         return deletedCount;
     }
 
+    /**
+     * Returns the load copies that a commit of the checkpoint would end, and whose segments it no longer has. They can occupy the space
+     * that this commit needs.
+     */
+    List<LoadCopy> listRewrittenLoadCopies() throws IOException {
+        LoadCopyExpiry expiry = new LoadCopyExpiry(committed.content(), /* isCommitted= */ true, damagedKeys);
+        Set<String> currentNames =
+                committed.listObjects().stream().map(SegmentObject::segmentName).collect(Collectors.toSet());
+        return LoadCopy.listCopies(store).stream()
+                .filter(copy -> expiry.isExpired(copy) && !currentNames.contains(copy.segmentName()))
+                .toList();
+    }
+
+    /** @param copies a result of {@link #listRewrittenLoadCopies} */
+    void deleteLoadCopiesBeforeCommit(List<LoadCopy> copies) throws IOException {
+        Set<String> names = copies.stream().map(LoadCopy::segmentName).collect(Collectors.toSet());
+        location.announceCheckpoint(committed);
+        store.deleteObjects(copies.stream().map(LoadCopy::formatKey).toList());
+        deleteUnnamedObjects(
+                store.listKeys(ObjectKeys.PREFIX).stream()
+                        .filter(key -> names.contains(ObjectKeys.getSegmentName(key)))
+                        .collect(Collectors.toSet()),
+                Set.of());
+    }
+
     private int deleteCheckpoints(List<String> keys, Duration retention, Set<String> neededKeys) throws IOException {
         long oldestRetainedTs = new RunningTime(
                         committed.content().getEpochHistory().getSkipsList())

@@ -193,6 +193,11 @@ public final class BackupLocation {
                 .toList());
     }
 
+    /** Returns true if a run had found the location full, and no later one with {@code --keep} had succeeded at the start. */
+    boolean hadAnnouncement() {
+        return initialSizesByKey.keySet().stream().anyMatch(key -> key.startsWith(PENDING_PREFIX));
+    }
+
     private boolean hasNewerAnnouncement(StoredCheckpoint checkpoint) throws IOException {
         return store.listKeys(PENDING_PREFIX).stream()
                 .anyMatch(key -> key.compareTo(PENDING_PREFIX + checkpoint.key()) > 0);

@@ -188,6 +188,39 @@ class BackupCopierTest {
         assertThat(target.listKeys("")).doesNotContain(descriptorKey, formatKey(2));
     }
 
+    @Test
+    void theCopyOfARewrittenLoadYieldsItsSpaceOnlyToAnIntactSegment() throws Exception {
+        replaceSegments(1);
+        runBackup(target, Duration.ZERO);
+        String descriptorKey = writeLoadCopy(evenCollections.getFirst());
+        replaceSegments(1, 4, 6);
+        damageObject(sourceDirectory.resolve(formatKey(6)), "corrupt");
+        assertThatThrownBy(() -> runBackup(limitObjectCount(2), Duration.ZERO))
+                .isInstanceOf(TargetWriteException.class);
+        assertThat(target.listKeys("")).contains(descriptorKey, formatKey(2));
+        replaceSegments(1, 4);
+
+        runBackup(limitObjectCount(2), Duration.ZERO);
+
+        assertThat(verifyBackups()).isOne();
+        assertThat(target.listKeys("")).contains(formatKey(4)).doesNotContain(descriptorKey, formatKey(2));
+    }
+
+    @Test
+    void theRunAfterAFullLocationReplacesTheCorruptCopyThatWasFound() throws Exception {
+        verification = Verification.NEW;
+        replaceSegments(1);
+        runBackup(target, Duration.ZERO);
+        damageObject(targetDirectory.resolve(formatKey(1)), "corrupt");
+        replaceSegments(1, 2);
+        assertThatThrownBy(() -> runBackup(limitObjectCount(1), Duration.ZERO))
+                .isInstanceOf(TargetWriteException.class);
+
+        runBackup(target, Duration.ZERO);
+
+        assertThat(verifyBackups()).isOne();
+    }
+
     /** Copies the segment with sequence 2, and returns the key of its descriptor. */
     private String writeLoadCopy(Collection collection) throws IOException {
         String name = ObjectKeys.getSegmentName(formatKey(2));

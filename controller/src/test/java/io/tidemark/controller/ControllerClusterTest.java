@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.grpc.StatusRuntimeException;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Cut;
@@ -13,6 +15,9 @@ import io.tidemark.node.NodeContext;
 import io.tidemark.raft.RaftHost;
 import io.tidemark.raft.RaftMember;
 import io.tidemark.raft.RatisHost;
+import io.tidemark.raft.proto.MemberStatusRequest;
+import io.tidemark.raft.proto.RaftServiceGrpc;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.Polling;
 import io.tidemark.testsupport.TcpProxy;
 import java.io.IOException;
@@ -180,6 +185,40 @@ class ControllerClusterTest {
             long cutTs = writer.getView().getLatestCut().getTs();
 
             assertThat(client.requestFreshCut().get()).isGreaterThan(cutTs);
+        }
+    }
+
+    /** The successor can win the next election, and the client must then find a relay before it can write. */
+    @Test
+    @ExpectedFailure(bug = "successor_leads_behind_hung_connection", message = "the client's call to the successor")
+    void clientReachesTheSuccessorOfAHungControllerOnceItHasRejoined() throws Exception {
+        int port = ports.getFirst();
+        String address = "127.0.0.1:" + port;
+        try (TcpProxy proxy = new TcpProxy(address)) {
+            clientContext.redirectChannel(address, proxy.getAddress());
+            poller.until(() -> isReachable(address));
+            proxy.stallConnections();
+            stopMember(port);
+            startMember(port);
+            poller.until(() -> members.get(port).raft().findLeader() != null);
+
+            // The second call would use a connection that was replaced during the first.
+            assertThat(IntStream.range(0, 2).anyMatch(_ -> isReachable(address)))
+                    .as("whether the client's call to the successor succeeds")
+                    .isTrue();
+        }
+    }
+
+    private boolean isReachable(String address) {
+        try {
+            return RaftServiceGrpc.newBlockingStub(clientContext.getChannel(address))
+                    .withDeadlineAfter(Duration.ofSeconds(1))
+                    .getMemberStatus(MemberStatusRequest.newBuilder()
+                            .setGroupName(Memberships.CONTROLLER_GROUP_NAME)
+                            .build())
+                    .hasMembership();
+        } catch (StatusRuntimeException _) {
+            return false;
         }
     }
 

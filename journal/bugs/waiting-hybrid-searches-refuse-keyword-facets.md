@@ -12,4 +12,9 @@
 
 **Not covered.** A vector replica that responds but lags is no outage, so the searches that wait for it can still fill their collection's share.
 
-**Test.** `VectorOutageQuotaTest`. Only the script covers its use by a real search.
+| Rejected, by reasoning | Why |
+|---|---|
+| Count every wait for a snapshot | A search with the `min_ts` of a recent write waits briefly in a healthy cluster. One that exceeds the quota alone would then never succeed. |
+| Count the searches that arrive while the lane lags by over 2 s | A large write causes such a lag, so the same search would be refused where it now waits and succeeds. It needs a rule for one oversized search, and a run at the full limits. |
+
+**Tests.** `VectorOutageQuotaTest`, and `WaitingSearchMemoryTest` for its use by a search. The latter's `searchesThatWaitForALaggingVectorLaneLeaveMemoryForAScan` is expected to fail.

@@ -3,15 +3,19 @@ package io.tidemark.broker.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.Limits;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
+import io.tidemark.platform.DiskLimits;
+import io.tidemark.platform.DiskSpace;
+import io.tidemark.testsupport.Polling;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -99,13 +103,21 @@ class BatchUploadTest extends HttpServerFixture {
         }
     }
 
-    /** Five of them would fill their share of the memory. */
+    /** Five of them would fill their share of the memory. Returns once all have either memory or a file, or one has neither. */
     private void startUploads() throws IOException {
+        AtomicInteger fileCount = new AtomicInteger();
+        // The spool reads the free space once for each file.
+        LongSupplier freeBytesReader = () -> {
+            fileCount.incrementAndGet();
+            return Long.MAX_VALUE;
+        };
+        DiskLimits.registerDirectory(directory, new DiskSpace(freeBytesReader, Long.MAX_VALUE, 0), null);
         for (int count = 0; count < 6; count++) {
             var _ = sendText(formatBatch("tickets").substring(0, 1_000));
         }
-        // A server does not show which uploads have started.
-        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+        // An upload gets a file only after another one has reserved its memory.
+        Polling.createPoller(Duration.ofSeconds(60), Duration.ofMillis(5))
+                .until(() -> fileCount.get() >= 5 || budget.pollContention());
     }
 
     private Socket sendBatch(String... collectionNames) throws IOException {

@@ -5,7 +5,10 @@ changed. Its advice was to run it again, and that run took `spam` for a misspell
 
 **Cause.** The advice ignored what the run itself had removed.
 
-**Fix.** After keeping a document, the command tests its filter again, and the advice names the conditions to remove. The script repeats the command unchanged, so it still gets the refusal.
+**Fix.** After keeping a document, the command tests its filter again, and prints the kept ids if a repetition would be refused. The script repeats the command regardless, so it still gets the refusal.
+
+**A first fix lost data** (`delete_advice_widens_filter`, found by the independent tester of that fix). It advised removing the conditions on the vanished fields. Under `and` that widens the filter,
+and the advised run deleted 501 valid documents. The refusal of 0.6.0 gave the same advice, and no longer does.
 
 | Rejected, by reasoning | Why |
 |---|---|
@@ -14,4 +17,4 @@ changed. Its advice was to run it again, and that run took `spam` for a misspell
 
 **Cost.** One search after a run that has kept a document.
 
-**Test.** `ConditionalWriteTest.deleteByFilterKeepsATicketThatIsReopenedAfterItMatched`, which fails without the fix.
+**Test.** `ConditionalWriteTest.deleteByFilterPrintsTheKeptIdsIfItsRepetitionWouldBeRefused` and `deleteByFilterKeepsATicketThatIsReopenedAfterItMatched`, which both fail with the first fix.

@@ -10,6 +10,7 @@ import io.tidemark.client.MatchMode;
 import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.SearchResponse;
+import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
@@ -59,7 +60,7 @@ public final class DeleteCommand implements Callable<Integer> {
     private BrokerOptions brokers = new BrokerOptions();
 
     private long deletedCount;
-    private long keptCount;
+    private final List<String> keptIds = new ArrayList<>();
     /** The search must see every write through this timestamp. */
     private long latestTs;
 
@@ -86,30 +87,32 @@ public final class DeleteCommand implements Callable<Integer> {
             deleteMatches(client, search.withLimit(PAGE_SIZE), info.identityTs());
             output.println(
                     "Deleted " + deletedCount + " documents from " + collection + " through timestamp " + latestTs);
-            if (keptCount > 0) {
-                output.println("Kept " + keptCount
-                        + " that changed meanwhile; run the command again to delete those that still match"
-                        + describeFilterChange(client, search));
+            if (!keptIds.isEmpty()) {
+                output.print("Kept " + keptIds.size() + " that changed meanwhile; ");
+                if (isRepetitionRefused(client, search)) {
+                    output.println(
+                            "no document has some values of --filter any more, so a repetition would be refused. Check these ids:");
+                    TerminalOutput.printJson(output, keptIds);
+                } else {
+                    output.println("run the command again to delete those that still match");
+                }
             }
         }
         return 0;
     }
 
     /** This run can have deleted the last value of a field or a type, which the next one would take for a mistake. */
-    private String describeFilterChange(TidemarkClient client, SearchRequest search) {
+    private boolean isRepetitionRefused(TidemarkClient client, SearchRequest search) {
         try {
-            List<String> fields = client.search(
-                            collection, search.withMinTs(latestTs).withLimit(1))
-                    .unknownFields();
-            return fields.isEmpty()
-                    ? ""
-                    : ", but remove the conditions on " + fields + ", which no document has any more";
+            return hasUnknownFieldsAndHits(
+                    client.search(collection, search.withMinTs(latestTs).withLimit(1)));
         } catch (TidemarkClientException failure) {
-            return failure.getCode().equals("invalid_request")
-                    ? ", but remove the condition that this run has left without values: "
-                            + failure.getError().message()
-                    : "";
+            return failure.getCode().equals("invalid_request");
         }
+    }
+
+    private static boolean hasUnknownFieldsAndHits(SearchResponse response) {
+        return !response.hits().isEmpty() && !response.unknownFields().isEmpty();
     }
 
     /** A search that outlasts the snapshot retention or a reindex starts again, without the documents that it has deleted. */
@@ -151,7 +154,7 @@ public final class DeleteCommand implements Callable<Integer> {
                     throw failure;
                 }
                 // The new search evaluates those documents again.
-                keptCount = 0;
+                keptIds.clear();
             }
         }
     }
@@ -171,11 +174,11 @@ public final class DeleteCommand implements Callable<Integer> {
         if (deletedCount > 0) {
             return;
         }
-        if (!response.hits().isEmpty() && !response.unknownFields().isEmpty()) {
+        if (hasUnknownFieldsAndHits(response)) {
             throw new ParameterException(
                     spec.commandLine(),
                     "No document has the attributes " + response.unknownFields()
-                            + " of --filter, so nothing was deleted; correct or remove their conditions");
+                            + " of --filter, so nothing was deleted; correct their names. Without such a condition, the filter may match other documents");
         }
         TerminalOutput.printUnknownFields(spec.commandLine().getErr(), response.unknownFields());
     }
@@ -192,8 +195,8 @@ public final class DeleteCommand implements Callable<Integer> {
                 .withMinTs(latestTs)
                 .withFields(List.of())
                 .withTimeoutMs(Limits.MAX_TIMEOUT_MS);
-        int remainingCount = client.getDocuments(collection, get).documents().size();
-        keptCount += remainingCount;
-        deletedCount += hits.size() - remainingCount;
+        List<StoredDocument> remaining = client.getDocuments(collection, get).documents();
+        remaining.forEach(document -> keptIds.add(document.id()));
+        deletedCount += hits.size() - remaining.size();
     }
 }

@@ -159,25 +159,47 @@ class ConditionalWriteTest {
                         .requireSuccess())
                 .startsWith("2499 documents match");
 
-        AtomicBoolean isReopened = new AtomicBoolean();
+        assertThat(runDeleteWithPatch("tickets", new Patch("t-1", Map.of("status", "open")), arguments))
+                .contains("Deleted 2498 documents", "Kept 1 that changed meanwhile; run the command again")
+                .doesNotContain("spam");
+        assertThat(CollectionContent.scanCollection(client, "tickets").documents())
+                .containsOnlyKeys("t-0", "t-1");
+    }
+
+    @Test
+    void deleteByFilterPrintsTheKeptIdsIfItsRepetitionWouldBeRefused() throws IOException {
+        client.createCollection("spam");
+        client.write(
+                "spam",
+                WriteRequest.ofUpserts(List.of(
+                        new Document("a", "", Map.of("spam", true)),
+                        new Document("b", "", Map.of("status", "closed")))));
+        String filter = "{\"or\": [{\"field\": \"status\", \"eq\": \"closed\"}, {\"field\": \"spam\", \"eq\": true}]}";
+
+        assertThat(runDeleteWithPatch(
+                        "spam", new Patch("b", Map.of("viewed", true)), "--collection=spam", "--filter=" + filter))
+                .contains("Deleted 1 documents", "Kept 1 that changed", "would be refused", "\"b\"")
+                .doesNotContain("run the command again");
+    }
+
+    /** Commits {@code patch} between the command's search and its first delete, and returns the output. */
+    private String runDeleteWithPatch(String collection, Patch patch, String... arguments) throws IOException {
+        AtomicBoolean isPatched = new AtomicBoolean();
         HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         proxy.createContext("/", exchange -> {
             byte[] body = exchange.getRequestBody().readAllBytes();
-            if (new String(body, UTF_8).contains("if_commit_ts") && !isReopened.getAndSet(true)) {
-                client.write("tickets", WriteRequest.ofPatches(List.of(new Patch("t-1", Map.of("status", "open")))));
+            if (new String(body, UTF_8).contains("if_commit_ts") && !isPatched.getAndSet(true)) {
+                client.write(collection, WriteRequest.ofPatches(List.of(patch)));
             }
             forwardRequest(exchange, body);
         });
         proxy.start();
         try {
             URI url = URI.create("http://127.0.0.1:" + proxy.getAddress().getPort());
-            assertThat(CommandResult.runCommand(url, "delete", arguments).requireSuccess())
-                    .contains("Deleted 2498 documents", "Kept 1 that changed", "remove the conditions on [spam]");
+            return CommandResult.runCommand(url, "delete", arguments).requireSuccess();
         } finally {
             proxy.stop(0);
         }
-        assertThat(CollectionContent.scanCollection(client, "tickets").documents())
-                .containsOnlyKeys("t-0", "t-1");
     }
 
     @Test

@@ -63,6 +63,9 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
 
     volatile boolean isLaneWarmingUp;
     volatile long maxAppliedTs = Long.MAX_VALUE;
+    /** How far the reported progress is ahead of the view, which the broker shares. */
+    volatile long progressOffsetMicros;
+
     volatile List<Integer> overloadedPartitions = List.of();
     volatile List<CollectionLag> collectionLags = List.of();
 
@@ -115,7 +118,7 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
                                 .setLane(lane)
                                 .addAllPartitions(partitions)
                                 .setAppliedTs(Math.min(
-                                        maxAppliedTs, controller.getLatestCut().getTs()))))
+                                        maxAppliedTs, controller.getLatestCut().getTs() + progressOffsetMicros))))
                 .build();
         streams.forEach(stream -> sendBatch(stream, batch));
     }

@@ -2,6 +2,7 @@ package io.tidemark.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.proto.CollectionLag;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,28 @@ class StoppedClocksTest extends BrokerFixture {
         keywordReaders.forEach(reader -> reader.maxAppliedTs = Long.MAX_VALUE);
 
         assertThat(response.join().requireSuccess().get("snapshot_ts").asLong()).isGreaterThanOrEqualTo(laterTs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readIsRefusedIfOnlyTheReadersAreFarAhead(boolean hasOtherCollectionLag) {
+        controller.setReachable(false);
+        for (FakeReader reader : keywordReaders) {
+            reader.progressOffsetMicros = STOP_MICROS;
+            if (hasOtherCollectionLag) {
+                reader.collectionLags = ALL_PARTITIONS.stream()
+                        .map(partition -> CollectionLag.newBuilder()
+                                .setPartition(partition)
+                                .setCollectionId(
+                                        controller.findCollection("tickets").getId() + 1)
+                                .setAppliedTs(earlierTs)
+                                .build())
+                        .toList();
+            }
+            reader.sendProgress();
+        }
+
+        sendSearch(Map.of("mode", "keyword", "timeout_ms", 2_000)).requireError(503, "too_stale");
     }
 
     @Test

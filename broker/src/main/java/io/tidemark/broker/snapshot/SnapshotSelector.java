@@ -118,7 +118,7 @@ public final class SnapshotSelector {
                     view.getLatestCut().getTs(),
                     readers.getReplicas(
                                     scope.lane(), Math.max(0, scope.partitions().nextSetBit(0)))
-                            .getReportedTs());
+                            .getReportedTs(PartitionReplicas.NO_COLLECTION));
             if (!freshness.confirmSnapshot(scope.snapshotTs(), observedTs, deadline.arrivalNanos())) {
                 throw new StaleSnapshotException();
             }

@@ -4,6 +4,6 @@
 
 **Cause.** A title is told from a row by the space after its first delimiter, and that search also looked inside quotes.
 
-**Fix.** It ignores quoted text. **Cost.** Such a line that really is a title is now refused.
+**Fix.** It ignores quoted text. The tester of that fix found three more such rows, which are refused too: one with a quoted line break, a numeric id alone, and a space after a tab. **Cost.** Such a line that really is a title is now refused.
 
-**Test.** `InputFormatsTest.refusesARowAboveTheHeader`, whose two new cases failed before.
+**Test.** `InputFormatsTest.refusesARowAboveTheHeader`, whose five new cases failed before.

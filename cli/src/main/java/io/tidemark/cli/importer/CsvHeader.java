@@ -96,11 +96,18 @@ final class CsvHeader {
     /** Refuses a line above the header that has the shape of a row, as after {@code sort}. In a title, a space follows a comma. */
     private void checkTitles(String fileName, List<String> titles, String headerText) throws IOException {
         for (int index = 0; index < titles.size(); index++) {
-            List<String> cells = splitRecord(titles.get(index), format);
+            List<String> cells = List.of();
+            // A quoted cell can have line breaks.
+            for (int endIndex = index + 1; endIndex <= titles.size() && cells.isEmpty(); endIndex++) {
+                cells = splitRecord(String.join("\n", titles.subList(index, endIndex)), format);
+            }
             if (cells.size() == names.size()
                     && getId(cells).codePoints().anyMatch(Character::isLetterOrDigit)
-                    && cells.stream().filter(cell -> !cell.isEmpty()).count() > 1
-                    && (hasSpaceAfterDelimiter(headerText) || !hasSpaceAfterDelimiter(titles.get(index)))) {
+                    && (cells.stream().filter(cell -> !cell.isEmpty()).count() > 1
+                            || getId(cells).chars().allMatch(Character::isDigit))
+                    && (format.getDelimiterString().equals("\t")
+                            || hasSpaceAfterDelimiter(headerText)
+                            || !hasSpaceAfterDelimiter(titles.get(index)))) {
                 throw new ImportException(
                         fileName + ":" + (index + 1),
                         "this line above the header at line " + lastLineNumber

@@ -482,6 +482,9 @@ class InputFormatsTest {
                 "1,refund\nid,text\nt-2,leak\n",
                 "apple,\"red, or green\"\nid,text\npear,green\n",
                 "1, refund\nid, text\n",
+                "1,\"two\nlines\"\nid,text\n",
+                "1,\nid,text\n",
+                "a\t refund\nid\ttext\n",
                 "\"Smith, Kim\",refund\nid,text\n",
                 "\"red; or green\";apple\ntext;id\n",
                 "1\t\tapp\nid\ttext\tteam\n"

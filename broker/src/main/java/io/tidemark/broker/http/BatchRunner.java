@@ -93,7 +93,7 @@ final class BatchRunner {
         int pendingCount = items.size();
         try {
             if (started.hasWrites()) {
-                // The writes share this check's result, and it cannot probe the client once the response has begun.
+                // The writes share this probe, which is impossible once the response has begun.
                 var _ = delayGuard.isClientWaiting().getAsBoolean();
             }
             output.setContentType("application/x-ndjson");

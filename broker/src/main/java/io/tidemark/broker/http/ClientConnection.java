@@ -21,7 +21,9 @@ import io.tidemark.node.NetworkLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +68,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private volatile boolean isWriting;
     private volatile boolean isAnswered;
 
-    // Confined to the event loop.
+    // Only the event loop writes these, and only it reads those that are not volatile.
     private @Nullable HttpRequest unstartedHead;
     /** The {@link PauseDetector}'s baseline for the latest request. */
     private long pauseBaselineNanos;
@@ -76,9 +78,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private volatile boolean hasPipelined;
 
     private boolean isLastRequest;
-    private boolean isInputEnded;
+    private volatile boolean isInputEnded;
+    /** True if the input had ended before a probe, which then tells a close from a shutdown of the client's output. */
+    private volatile boolean isEndProbed;
     /** The TLS engine answers a client's close_notify with its own, so no response can follow, although TCP stays open. */
-    private boolean isTlsClosed;
+    private volatile boolean isTlsClosed;
 
     private ClientConnection(Channel channel, RequestDispatcher dispatcher) {
         this.channel = channel;
@@ -167,10 +171,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         }
         keepsPauseBaseline = false;
         long baselineNanos = pauseBaselineNanos;
+        Supplier<Boolean> probe = Suppliers.memoize(this::isClientWaiting);
+        AtomicBoolean isFirstCheck = new AtomicBoolean(true);
         return new DelayGuard(
                 () -> pauses.sumPausesSince(baselineNanos),
-                Suppliers.memoize(this::isClientWaiting)::get,
+                () -> probe.get() && (isFirstCheck.getAndSet(false) || !hasEndedSinceProbe()),
                 () -> hasPipelined);
+    }
+
+    /** The writes of a batch share one probe, and can wait for memory or a parser after it. */
+    private boolean hasEndedSinceProbe() {
+        return !channel.isActive() || isTlsClosed || hasPipelined || (isInputEnded && !isEndProbed);
     }
 
     /** Waits for one more poll of the socket, because the read that completes a request does not see an end of stream behind it. */
@@ -192,6 +203,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         if (!isInputEnded || isWriting || responseBytes.get() > 0) {
             return CompletableFuture.completedFuture(!isInputEnded);
         }
+        isEndProbed = true;
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         channel.pipeline().addAfter(channel.pipeline().context(decoder).name(), null, new DisconnectionProbe(result));
         return result;

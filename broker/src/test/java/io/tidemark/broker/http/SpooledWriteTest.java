@@ -2,20 +2,26 @@ package io.tidemark.broker.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.query.Deadline;
 import io.tidemark.testsupport.Polling;
+import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.core.JsonGenerator;
 
 class SpooledWriteTest extends HttpServerFixture {
     private static final int TIMEOUT_MS = 200;
+    private static final String BATCH = "{\"path\": \"/v1/collections/tickets/write\"}\n" + " ".repeat(3 * BODY_BYTES);
+
+    private final CompletableFuture<DelayGuard> waitingGuard = new CompletableFuture<>();
 
     @TempDir
     Path directory;
@@ -33,6 +39,7 @@ class SpooledWriteTest extends HttpServerFixture {
     @Override
     List<JsonRoute> listFurtherRoutes() {
         return List.of(new JsonRoute(Method.POST, "/v1/collections/*/write", "write", exchange -> {
+            waitingGuard.complete(exchange.delayGuard());
             var _ = exchange.readBody();
             var _ = exchange.delayGuard().limitDeadline(Deadline.startNow(TIMEOUT_MS));
             changeCount.incrementAndGet();
@@ -43,16 +50,36 @@ class SpooledWriteTest extends HttpServerFixture {
     @Override
     void writeResponse(JsonGenerator json) {}
 
+    /** Returns once the batch's write waits for {@code memory}. */
+    private Socket sendBlockedBatch(Reservation memory) throws IOException {
+        memory.setCollectionName("tickets");
+        memory.reserveBytes(4L * BodyReader.BODY_MEMORY_FACTOR * BODY_BYTES);
+        Socket socket = sendText("POST /v1/batch HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: "
+                + BATCH.length() + "\r\n\r\n" + BATCH);
+        Polling.createPoller(Duration.ofSeconds(60), Duration.ofMillis(5)).until(budget::pollContention);
+        return socket;
+    }
+
+    @Test
+    void aCloseAfterTheCheckOfTheBatchStopsItsWaitingWrite() throws Exception {
+        try (Reservation memory = budget.openReservation()) {
+            Socket socket = sendBlockedBatch(memory);
+            DelayGuard guard = waitingGuard.join();
+            assertThat(guard.isClientWaiting().getAsBoolean()).isTrue();
+
+            socket.close();
+
+            Polling.createPoller(Duration.ofSeconds(10), Duration.ofMillis(5))
+                    .untilAsserted(() -> assertThatThrownBy(() -> guard.limitDeadline(Deadline.startNow(30_000)))
+                            .hasMessageContaining("The connection ended"));
+        }
+    }
+
     @Test
     void writeThatWaitsForMemoryPastItsTimeoutDoesNotStart() throws Exception {
-        String body = "{\"path\": \"/v1/collections/tickets/write\"}\n" + " ".repeat(3 * BODY_BYTES);
         Socket socket;
         try (Reservation memory = budget.openReservation()) {
-            memory.setCollectionName("tickets");
-            memory.reserveBytes(4L * BodyReader.BODY_MEMORY_FACTOR * BODY_BYTES);
-            socket = sendText("POST /v1/batch HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: "
-                    + body.length() + "\r\n\r\n" + body);
-            Polling.createPoller(Duration.ofSeconds(60), Duration.ofMillis(5)).until(budget::pollContention);
+            socket = sendBlockedBatch(memory);
             Thread.sleep(TIMEOUT_MS);
         }
 

@@ -9,6 +9,7 @@ refused all reads and patches but accepted upserts, until the history expired. N
 
 **Fix.** The replay copies such a collection's intact segments into the substitutes, and the partial repair records the snapshots that need the lost history (`lost_history`). The collection stays among the
 excluded ones, so code that does not know the field goes on reading its own segments, or refuses. Only readers and flushes ask `PartialRepairs.hasSnapshot`. A flush must, since it resolves this collection's patches together with those of the others.
+That was [not enough](salvage-ignores-substitutes-with-lost-history.md).
 
 | Rejected, by reasoning | Why |
 |---|---|

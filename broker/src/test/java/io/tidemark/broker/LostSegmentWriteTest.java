@@ -60,6 +60,13 @@ class LostSegmentWriteTest extends BrokerFixture {
         assertThat(sendRequest("POST", TICKETS + "/write", DELETE_REQUEST).requireError(503, "unavailable"))
                 .contains("a1-p0-0");
 
+        manifest.getPartialRepairBuilder()
+                .addLostHistoryBuilder()
+                .setBeforeTs(1)
+                .addCollectionIds(excludedId);
+        controller.setManifest(manifest);
+        sendRequest("POST", TICKETS + "/write", DELETE_REQUEST).requireSuccess();
+
         manifest.addDamageBuilder().setSegmentName("a1-p0-1").setState(SegmentDamage.State.LOST);
         controller.setManifest(manifest);
         assertThat(sendRequest("POST", "/v1/collections/articles/write", DELETE_REQUEST)

@@ -469,6 +469,35 @@ class StoreFaultSimulationTest {
         runSteps(STEP_COUNT / 4, this::runStep);
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {2, 4, 8, 10})
+    void substitutesWithLostHistoryRepairTheLoadOnceThatHasExpired(long seed) throws IOException {
+        checkPartialRepairKeepsNewerLoad(seed, true);
+        PartialRepair first = controller.getManifest(0).getPartialRepair();
+        long newerLoadId = first.getLostHistory(0).getCollectionIds(0);
+        removeSegments(List.of(
+                MergePolicy.listOrdinarySegments(controller.getManifest(0).getSegmentsList())
+                        .get(1)));
+        repairAllDamage();
+        removeSegments(List.of(
+                MergePolicy.listOrdinarySegments(controller.getManifest(0).getSegmentsList())
+                        .getLast()));
+        repairAllDamage();
+        assertThat(PartialRepairs.listRepairs(controller.getManifest(0)))
+                .as("the repairs, one of which has the only copy of the newer load")
+                .anyMatch(repair -> PartialRepairs.hasSnapshot(repair, newerLoadId, Long.MAX_VALUE));
+
+        while (controller.getGcHorizonTs() < first.getLostHistory(0).getBeforeTs()) {
+            runTicks(1);
+        }
+        repairAllDamage();
+
+        assertThat(controller.getManifest(0).getPartialRepair().getExcludedCollectionIdsList())
+                .hasSize(1)
+                .doesNotContain(newerLoadId);
+        runSteps(STEP_COUNT / 4, this::runStep);
+    }
+
     private void checkPartialRepairKeepsNewerLoad(long seed, boolean losesHistory) throws IOException {
         startCluster(seed);
         Collection olderLoad = loadCollection();

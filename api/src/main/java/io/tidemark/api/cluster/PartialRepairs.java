@@ -52,12 +52,28 @@ public final class PartialRepairs {
                 .anyMatch(repair -> repair.getSubstitutesList().contains(segment));
     }
 
-    public static boolean isExcluded(PartitionManifest manifest, long collectionId) {
+    private static boolean isExcluded(PartitionManifest manifest, long collectionId) {
         return manifest.getPartialRepair().getExcludedCollectionIdsList().contains(collectionId);
     }
 
     /** Returns true if the substitutes serve this snapshot of the collection, which may be an excluded one. */
     public static boolean hasSnapshot(PartialRepair repair, long collectionId, long snapshotTs) {
+        return hasSnapshots(repair, collectionId, snapshotTs, snapshotTs);
+    }
+
+    /** Returns the collections of which the substitutes lack a snapshot from {@code oldestTs} on. */
+    public static List<Long> listIncompleteIds(PartialRepair repair, long oldestTs) {
+        return repair.getExcludedCollectionIdsList().stream()
+                .filter(id -> !hasSnapshots(repair, id, oldestTs, Long.MAX_VALUE))
+                .toList();
+    }
+
+    private static boolean hasCurrentRows(PartialRepair repair, long collectionId) {
+        return hasSnapshot(repair, collectionId, Long.MAX_VALUE);
+    }
+
+    /** Both bounds are inclusive. */
+    private static boolean hasSnapshots(PartialRepair repair, long collectionId, long oldestTs, long newestTs) {
         if (!repair.getExcludedCollectionIdsList().contains(collectionId)) {
             return true;
         }
@@ -65,24 +81,38 @@ public final class PartialRepairs {
                 .filter(range -> range.getCollectionIdsList().contains(collectionId))
                 .toList();
         return !ranges.isEmpty()
-                && ranges.stream()
-                        .noneMatch(range -> range.getAfterTs() < snapshotTs && snapshotTs < range.getBeforeTs());
+                && ranges.stream().noneMatch(range -> range.getAfterTs() < newestTs && oldestTs < range.getBeforeTs());
     }
 
     /**
-     * Returns the repair whose substitutes a recovery of the collection reads: the newest that is valid for it. A superseded one is not
-     * repaired, so it counts only where the collection's own segment is damaged.
+     * Returns the repair whose substitutes a recovery of the collection reads: the newest that has its current rows. An excluded
+     * collection reads its own segments unless the substitutes are the better copy. The caller checks {@link #hasSnapshot}.
      */
     public static Optional<PartialRepair> selectRecoveryRepair(PartitionManifest manifest, long collectionId) {
         return listRepairs(manifest).stream()
-                .filter(repair -> !repair.getExcludedCollectionIdsList().contains(collectionId))
-                .filter(repair -> !isExcluded(manifest, collectionId)
-                        || DamagedSegment.listSegments(manifest).stream()
-                                .anyMatch(segment -> !segment.isHistory()
-                                        && repair.getReplacedSegmentsList()
-                                                .contains(segment.info().getName())
-                                        && SegmentCollections.containsId(segment.info(), collectionId)))
+                .filter(repair -> hasCurrentRows(repair, collectionId))
+                .filter(repair -> !isExcluded(manifest, collectionId) || isBetterCopy(manifest, repair, collectionId))
                 .findFirst();
+    }
+
+    /** Returns true if a replaced segment with the collection is damaged, and its substitutes have their rows files. */
+    private static boolean isBetterCopy(PartitionManifest manifest, PartialRepair repair, long collectionId) {
+        List<DamagedSegment> damaged = DamagedSegment.listSegments(manifest).stream()
+                .filter(segment -> !segment.isHistory() && SegmentCollections.containsId(segment.info(), collectionId))
+                .toList();
+        return damaged.stream()
+                        .anyMatch(segment -> repair.getReplacedSegmentsList()
+                                .contains(segment.info().getName()))
+                && damaged.stream()
+                        .noneMatch(segment -> repair.getSubstitutesList().contains(segment.info())
+                                && segment.isFileDamaged(SegmentObject.ROWS_EXTENSION));
+    }
+
+    /** Returns false if {@link #listRecoverySegments} lacks a history segment that the snapshot needs. */
+    public static boolean hasRecoverySnapshot(PartitionManifest manifest, long collectionId, long snapshotTs) {
+        return selectRecoveryRepair(manifest, collectionId)
+                .map(repair -> hasSnapshot(repair, collectionId, snapshotTs))
+                .orElse(true);
     }
 
     /** Returns the segments that a recovery of the collection reads. */
@@ -97,9 +127,24 @@ public final class PartialRepairs {
         return manifest.getPartialRepair().getReplacedSegmentsList().contains(segmentName);
     }
 
-    /** Returns the most complete manifest that is valid for the collection. */
+    /** Returns the most complete manifest that is valid for the collection's current rows. */
     public static PartitionManifest selectManifest(PartitionManifest manifest, long collectionId) {
-        return isExcluded(manifest, collectionId) ? manifest : applySubstitutes(manifest);
+        return selectManifest(manifest, collectionId, Long.MAX_VALUE);
+    }
+
+    /** Returns the most complete manifest that is valid for the collection's snapshots from {@code oldestTs} on. */
+    public static PartitionManifest selectManifest(PartitionManifest manifest, long collectionId, long oldestTs) {
+        return hasSnapshots(manifest.getPartialRepair(), collectionId, oldestTs, Long.MAX_VALUE)
+                ? applySubstitutes(manifest)
+                : manifest;
+    }
+
+    /** Returns true if the cluster needs {@code segment}, which has the collection, for its reads. */
+    public static boolean isSegmentNeeded(PartitionManifest manifest, long collectionId, SegmentInfo segment) {
+        long oldestTs = segment.getExpiresTs() == 0 ? Long.MAX_VALUE : segment.getAfterTs();
+        return selectManifest(manifest, collectionId, oldestTs)
+                .getSegmentsList()
+                .contains(segment);
     }
 
     /** Returns a manifest without a partial repair, which is valid for all collections but the excluded ones. */
@@ -167,7 +212,7 @@ public final class PartialRepairs {
                         Stream.of(added),
                         listRepairs(manifest).stream()
                                 .filter(repair -> !removesCoveredDamage(manifest, repair, edit)
-                                        || excludesSubstitutedRows(repair, edit))));
+                                        || excludesSubstitutedRows(repair, added))));
     }
 
     /** Lets substitutes also stand in for the segments that {@code edit} adds, if they did for all that it removes. */
@@ -205,9 +250,10 @@ public final class PartialRepairs {
         return edit.getRemovedSegmentsList().containsAll(listCoveredDamage(manifest, repair));
     }
 
-    private static boolean excludesSubstitutedRows(PartialRepair repair, ManifestEdit edit) {
-        return edit.getExcludedCollectionIdsList().stream()
-                .filter(id -> !repair.getExcludedCollectionIdsList().contains(id))
+    private static boolean excludesSubstitutedRows(PartialRepair repair, PartialRepair added) {
+        return added.getExcludedCollectionIdsList().stream()
+                .filter(id -> !repair.getExcludedCollectionIdsList().contains(id)
+                        || (hasCurrentRows(repair, id) && !hasCurrentRows(added, id)))
                 .anyMatch(id -> repair.getSubstitutesList().stream()
                         .anyMatch(segment -> SegmentCollections.containsId(segment, id)));
     }

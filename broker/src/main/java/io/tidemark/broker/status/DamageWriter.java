@@ -59,10 +59,8 @@ public final class DamageWriter {
                     json,
                     "collections",
                     segment.streamCollections(view)
-                            .filter(collection -> PartialRepairs.selectManifest(
-                                            view.getManifest(segment.partition()), collection.getId())
-                                    .getSegmentsList()
-                                    .contains(info))
+                            .filter(collection -> PartialRepairs.isSegmentNeeded(
+                                    view.getManifest(segment.partition()), collection.getId(), info))
                             .map(Collection::getName)
                             .toList());
             writeStrings(

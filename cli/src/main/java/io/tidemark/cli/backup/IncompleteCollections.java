@@ -48,10 +48,12 @@ final class IncompleteCollections implements Predicate<Collection> {
                 || damagedSegments.stream()
                         .anyMatch(segment -> hasPartition(collection, segment.partition())
                                 && segment.mayHaveCollection(collection)
-                                && PartialRepairs.selectManifest(
+                                && PartialRepairs.listRecoverySegments(
                                                 backup.getManifests(segment.partition()), collection.getId())
-                                        .getSegmentsList()
-                                        .contains(segment.info()));
+                                        .contains(segment.info()))
+                || backup.getManifestsList().stream()
+                        .anyMatch(manifest -> !PartialRepairs.hasRecoverySnapshot(
+                                manifest, collection.getId(), backup.getSnapshotTs()));
     }
 
     private boolean hasPartition(Collection collection, int partition) {

@@ -36,12 +36,11 @@ record OmittedSegment(PartitionManifest manifest, SegmentInfo info, Set<String> 
             return false;
         }
         // The cluster lists no collection for a superseded substitute.
-        boolean wasListed = PartialRepairs.selectManifest(manifest, collection.getId())
-                        .getSegmentsList()
-                        .contains(info)
-                && DamagedSegment.listSegments(manifest).stream()
-                        .anyMatch(segment -> segment.info().equals(info) && segment.isLost());
-        return wasListed || isReplaced(collection, store) || areObjectsValid(store);
+        boolean wasNeeded = PartialRepairs.isSegmentNeeded(manifest, collection.getId(), info);
+        boolean wasLost = DamagedSegment.listSegments(manifest).stream()
+                .anyMatch(segment -> segment.info().equals(info) && segment.isLost());
+        boolean isLost = losses.stream().anyMatch(loss -> loss.segment().equals(info.getName()));
+        return (wasNeeded && (wasLost || isLost)) || isReplaced(collection, store) || areObjectsValid(store);
     }
 
     private boolean isReplaced(Collection collection, ObjectStore store) throws IOException {

@@ -54,6 +54,7 @@ final class StoredPartition implements Closeable {
     /** Oldest first, as are {@link #openSegments}. */
     private final List<SegmentInfo> segments;
 
+    private final boolean hasOneRepair;
     private final List<Segment> openSegments = new ArrayList<>();
     private final Map<String, String> defectsByKey = new ConcurrentHashMap<>();
     private final Set<String> unreadableKeys = ConcurrentHashMap.newKeySet();
@@ -67,8 +68,9 @@ final class StoredPartition implements Closeable {
         liveCollectionIds =
                 checkpoint.getCollectionsList().stream().map(Collection::getId).collect(Collectors.toSet());
         PartitionManifest manifest = checkpoint.getManifests(partition);
+        hasOneRepair = haveOneRepair(manifest, collections);
         // The manifest's own segments are valid for every collection.
-        segments = (haveOneRepair(manifest, collections)
+        segments = (hasOneRepair
                         ? PartialRepairs.listRecoverySegments(
                                 manifest, collections.getFirst().getId())
                         : manifest.getSegmentsList())
@@ -125,13 +127,18 @@ final class StoredPartition implements Closeable {
 
     /** Returns the keys of the objects that a recovery of {@code point} reads. */
     static Stream<String> streamNeededKeys(Checkpoint checkpoint, RecoveryPoint point) {
+        long collectionId = point.collection().getId();
         return point.tsByPartition().entrySet().stream()
-                .flatMap(
-                        entry -> PartialRepairs.listRecoverySegments(
-                                        checkpoint.getManifests(entry.getKey()),
-                                        point.collection().getId())
-                                .stream()
-                                .filter(segment -> isNeeded(segment, point.collection(), entry.getValue())))
+                .flatMap(entry -> {
+                    PartitionManifest manifest = checkpoint.getManifests(entry.getKey());
+                    // Only the manifest's own segments name the history that the substitutes lack.
+                    List<SegmentInfo> candidates =
+                            PartialRepairs.hasRecoverySnapshot(manifest, collectionId, entry.getValue())
+                                    ? PartialRepairs.listRecoverySegments(manifest, collectionId)
+                                    : manifest.getSegmentsList();
+                    return candidates.stream()
+                            .filter(segment -> isNeeded(segment, point.collection(), entry.getValue()));
+                })
                 .flatMap(StoredPartition::streamObjects)
                 .map(SegmentObject::getKey);
     }
@@ -240,7 +247,16 @@ final class StoredPartition implements Closeable {
 
     /** Describes a damaged object that the snapshot needs. */
     Optional<String> findDamage(Collection collection, long snapshotTs) {
-        return describeDefect(collection, snapshotTs, defectsByKey.keySet(), "is damaged");
+        return lacksSubstitutedHistory(collection, snapshotTs)
+                ? Optional.of(
+                        "partition " + partition + " has lost a history segment that snapshot " + snapshotTs + " needs")
+                : describeDefect(collection, snapshotTs, defectsByKey.keySet(), "is damaged");
+    }
+
+    private boolean lacksSubstitutedHistory(Collection collection, long snapshotTs) {
+        return hasOneRepair
+                && !PartialRepairs.hasRecoverySnapshot(
+                        checkpoint.getManifests(partition), collection.getId(), snapshotTs);
     }
 
     /** Describes an object that the snapshot needs, and that may be intact although its reads fail. */
@@ -269,8 +285,9 @@ final class StoredPartition implements Closeable {
 
     /** Returns true if the snapshot needs a damaged history segment. */
     boolean lacksHistory(Collection collection, long snapshotTs) {
-        return streamNeededSegments(collection, snapshotTs)
-                .anyMatch(segment -> describeLoss(segment).isHistory() && isDamaged(segment));
+        return lacksSubstitutedHistory(collection, snapshotTs)
+                || streamNeededSegments(collection, snapshotTs)
+                        .anyMatch(segment -> describeLoss(segment).isHistory() && isDamaged(segment));
     }
 
     private Stream<SegmentInfo> streamNeededSegments(Collection collection, long snapshotTs) {

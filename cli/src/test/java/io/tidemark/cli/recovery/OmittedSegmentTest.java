@@ -55,6 +55,15 @@ class OmittedSegmentTest {
     }
 
     @Test
+    void aPartialRepairCountsBeforeItsCheckpoint() throws IOException {
+        manifest.addDamageBuilder().setSegmentName(SEGMENT.getName()).setState(SegmentDamage.State.REPAIRING);
+        OmittedSegment omitted = createOmittedSegment();
+
+        assertThat(omitted.isRepaired(COLLECTION, List.of(), store)).isFalse();
+        assertThat(omitted.isRepaired(COLLECTION, listLosses("other"), store)).isTrue();
+    }
+
+    @Test
     void unrecordedDamageIsRepairedOnceTheSegmentIsReplaced() throws IOException {
         OmittedSegment omitted = createOmittedSegment();
         assertThat(omitted.isRepaired(COLLECTION, List.of(), store)).isFalse();

@@ -139,6 +139,43 @@ class RecoverySourceTest {
         }
     }
 
+    /** The substitute a1-p0-3 has the only copy of {@code prices}, except for its snapshots in (10, 20). */
+    @Test
+    void readsTheSubstitutesOfACollectionWithLostHistory(@TempDir Path directory) throws Exception {
+        Checkpoint.Builder checkpoint = Checkpoint.newBuilder();
+        Collection prices =
+                checkpoint.addCollectionsBuilder().setId(2).setName("prices").build();
+        PartitionManifest.Builder manifest =
+                checkpoint.addManifestsBuilder().addSegments(createSegment(2, List.of(2L)));
+        manifest.addDamageBuilder().setSegmentName("a1-p0-2");
+        manifest.getPartialRepairBuilder()
+                .addReplacedSegments("a1-p0-2")
+                .addSubstitutes(createSegment(3, List.of(2L)).toBuilder().setAfterTs(15))
+                .addExcludedCollectionIds(2)
+                .addLostHistoryBuilder()
+                .setAfterTs(10)
+                .setBeforeTs(20)
+                .addCollectionIds(2);
+        try (ObjectStore store = ObjectStore.open(directory.resolve("store").toString())) {
+            try (StoredPartition stored =
+                    StoredPartition.loadPartition(store, checkpoint.build(), 0, List.of(prices), directory)) {
+                assertThat(stored.getDamagedKeys()).containsExactly("a1-p0-3.rows");
+                assertThat(stored.lacksHistory(prices, 20)).isFalse();
+                assertThat(stored.lacksHistory(prices, 12)).isTrue();
+                assertThat(stored.findDamage(prices, 12)).get().asString().contains("history segment");
+            }
+
+            manifest.addDamageBuilder()
+                    .setSegmentName("a1-p0-3")
+                    .addObjectsBuilder()
+                    .setKey("a1-p0-3.rows");
+            try (StoredPartition stored =
+                    StoredPartition.loadPartition(store, checkpoint.build(), 0, List.of(prices), directory)) {
+                assertThat(stored.getDamagedKeys()).containsExactly("a1-p0-2.rows");
+            }
+        }
+    }
+
     private static SegmentInfo createSegment(int sequence, List<Long> collectionIds) {
         return SegmentInfo.newBuilder()
                 .setName("a1-p0-" + sequence)

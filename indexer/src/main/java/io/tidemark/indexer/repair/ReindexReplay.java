@@ -103,7 +103,7 @@ final class ReindexReplay {
                         return null;
                     }
                     return tryBase(
-                            PartialRepairs.selectManifest(checkpoint.getManifests(sourcePartition), source.getId()));
+                            PartialRepairs.selectManifest(checkpoint.getManifests(sourcePartition), source.getId(), 0));
                 });
         return copied != null
                 ? copied

@@ -133,7 +133,7 @@ final class SegmentRepair {
             PartitionManifest substituted = PartialRepairs.applySubstitutes(manifest, repair);
             for (PartitionManifest base : Iterables.concat(List.of(substituted), listOlderBases(substituted))) {
                 Replacement replacement = isContinuedByLog(base)
-                        ? tryReplay("the partial repair and the log", base, repair.getExcludedCollectionIdsList())
+                        ? tryReplay("the partial repair and the log", base, listOmittedIds(repair))
                         : null;
                 if (replacement != null) {
                     return replacement;
@@ -148,6 +148,11 @@ final class SegmentRepair {
         }
         // Every later checkpoint has the damaged segment.
         return checkpoints.tryCheckpoints(target.damage().getDetectedTs(), this::tryCheckpoint);
+    }
+
+    /** The substitutes are a base for a collection with lost history once that has expired. */
+    private List<Long> listOmittedIds(PartialRepair repair) {
+        return PartialRepairs.listIncompleteIds(repair, workspace.getRetention().gcHorizonTs());
     }
 
     /** Replaces the unmerged segment of a reindex, which needs no record of its own partition. */
@@ -276,7 +281,7 @@ final class SegmentRepair {
                 replacement = tryReplay(
                         "the partial repair of " + key + " and the log",
                         PartialRepairs.applySubstitutes(base, repair),
-                        repair.getExcludedCollectionIdsList());
+                        listOmittedIds(repair));
             }
         }
         return replacement;

@@ -94,12 +94,13 @@ public final class CheckpointWriter {
         return newestKey.compareTo(oldestRecentKey) < 0 || newestKey.equals(Checkpoints.formatKey(writtenTs));
     }
 
-    /** Writes a checkpoint if the view has changed. */
+    /** Writes a checkpoint if the view has changed, or a backup waits for one. */
     public void updateCheckpoint() throws IOException {
         long ts = view.getLatestCut().getTs();
         Checkpoint current = catalogHistory.addEarlierCatalog(captureView(), ts);
         if (written != null
                 && ts - writtenTs < REWRITE_INTERVAL_MICROS
+                && !hasNewBlockedFlushRequest(current)
                 && written.getLastWrite().equals(current.getLastWrite())
                 && written.getCollectionsList().equals(current.getCollectionsList())
                 && written.getManifestsList().equals(current.getManifestsList())) {
@@ -112,6 +113,12 @@ public final class CheckpointWriter {
         expiredBeforeTs = Math.min(writtenTs, RunningTime.fromView(view).subtractAge(ts, RETENTION_MICROS));
         written = checkpoint;
         writtenTs = ts;
+    }
+
+    /** A backup needs a checkpoint from after its flush request, which changes no manifest if damage blocks the flushes. */
+    private boolean hasNewBlockedFlushRequest(Checkpoint current) {
+        return writtenTs < view.getErasurePlan().getFlushTs()
+                && current.getManifestsList().stream().anyMatch(manifest -> manifest.getDamageCount() > 0);
     }
 
     private synchronized Checkpoint captureView() {

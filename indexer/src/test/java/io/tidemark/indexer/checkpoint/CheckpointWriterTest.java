@@ -11,7 +11,9 @@ import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.EditManifests;
 import io.tidemark.api.proto.Epoch;
 import io.tidemark.api.proto.EpochHistory;
+import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.node.Settings;
 import io.tidemark.testsupport.ExpectedFailure;
@@ -99,6 +101,24 @@ class CheckpointWriterTest {
         writer.updateCheckpoint();
 
         assertThat(Checkpoints.listKeys(cluster.store)).hasSize(1);
+    }
+
+    @Test
+    void writesOneCheckpointForAFlushRequestThatDamageBlocks() throws IOException {
+        PartitionManifest.Builder damaged = cluster.controller.getManifest(0).toBuilder();
+        damaged.addDamageBuilder().setSegmentName("first");
+        cluster.controller.setManifest(damaged);
+        cluster.writeRecords(1);
+        writer.updateCheckpoint();
+        long flushTs = cluster.writeRecords(1);
+        cluster.controller.erasurePlan =
+                ErasurePlan.newBuilder().setFlushTs(flushTs).build();
+
+        for (int round = 0; round < 2; round++) {
+            writer.updateCheckpoint();
+            assertThat(Checkpoints.listKeys(cluster.store)).last().isEqualTo(Checkpoints.formatKey(flushTs));
+            cluster.writeRecords(1);
+        }
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -93,7 +94,7 @@ public final class ReindexCommand implements Callable<Integer> {
                 .withPartitions(Objects.requireNonNullElse(partitionCount, original.partitions()))
                 .withAnalyzer(Objects.requireNonNullElse(analyzer, original.analyzer()));
         Consumer<String> messages = spec.commandLine().getErr()::println;
-        messages.accept("The reindex must finish within --timeout of " + effectiveTimeout.toSeconds() + " s");
+        messages.accept("The reindex must finish within --timeout of " + formatSeconds(effectiveTimeout) + " s");
         try (TidemarkClient client = brokers.createClient(BulkLoader.CLIENT_OPTIONS);
                 BulkLoader loader = loaderOptions.createLoader(client, messages);
                 RenewedPin _ = RenewedPin.createHoldingChanges(client, PIN_TTL, messages)) {
@@ -129,7 +130,7 @@ public final class ReindexCommand implements Callable<Integer> {
             Future<Collection> result = executor.invokeAll(List.of(load), timeout.toMillis(), TimeUnit.MILLISECONDS)
                     .getFirst();
             if (result.isCancelled()) {
-                throw new IOException("The reindex did not finish within --timeout of " + timeout.toSeconds()
+                throw new IOException("The reindex did not finish within --timeout of " + formatSeconds(timeout)
                         + " s. Nothing that is deleted during it is erased before its end, so raise max_erasure_delay, or"
                         + " pass a longer --timeout to accept a later erasure");
             }
@@ -142,5 +143,9 @@ public final class ReindexCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--partitions must be from 1 to " + clusterPartitionCount + ", but is "
                     + partitionCount + "; `set-partitions` raises the cluster's count");
         }
+    }
+
+    private static String formatSeconds(Duration duration) {
+        return BigDecimal.valueOf(duration.toMillis(), 3).stripTrailingZeros().toPlainString();
     }
 }

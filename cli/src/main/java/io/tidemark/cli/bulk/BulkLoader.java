@@ -46,6 +46,7 @@ public final class BulkLoader implements Closeable {
     private final Thread shutdownHook;
 
     private volatile boolean requiresClusterEndpoint;
+    private volatile boolean isBackupCopyOptional;
     private volatile BackupCopyOptions backupCopyOptions = new BackupCopyOptions();
 
     @GuardedBy("this")
@@ -103,6 +104,15 @@ public final class BulkLoader implements Closeable {
 
     public void setBackupCopyOptions(BackupCopyOptions options) {
         backupCopyOptions = options;
+    }
+
+    /** For a command whose rows have another copy: a segment's failed copy to {@code backup_location} then only causes a warning. */
+    public void makeBackupCopyOptional() {
+        isBackupCopyOptional = true;
+    }
+
+    boolean isBackupCopyOptional() {
+        return isBackupCopyOptional;
     }
 
     /** Must follow {@link #confirmStore}. Returns null if the load gets no copy, and throws if it needs one that cannot be written. */

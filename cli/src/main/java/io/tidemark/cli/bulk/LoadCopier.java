@@ -1,11 +1,13 @@
 package io.tidemark.cli.bulk;
 
+import com.google.common.base.Throwables;
 import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.checkpoint.LoadCopy;
+import io.tidemark.indexer.store.ObjectKeys;
 import io.tidemark.storage.BackupMarker;
 import io.tidemark.storage.ObjectStore;
 import java.io.Closeable;
@@ -13,6 +15,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,10 @@ final class LoadCopier implements Closeable {
     /** The segment name of an empty descriptor, which tests the access and expires with the load's copies. */
     private static final String PROBE_NAME = "probe";
 
+    /** Few, because the load goes on without an optional copy. */
+    private static final int OPTIONAL_RETRY_COUNT = 2;
+
+    private final AtomicBoolean isAbandoned = new AtomicBoolean();
     private final ObjectStore backup;
     private final ClusterId clusterId;
     private final Collection collection;
@@ -90,6 +98,39 @@ final class LoadCopier implements Closeable {
                     failure);
         } finally {
             IOUtils.rm(scratchDirectory);
+        }
+    }
+
+    /** Like {@link #copySegment}, but a lasting failure causes one warning, and the later segments get no copy. */
+    void tryCopySegment(ObjectStore store, int partition, SegmentInfo segment, Consumer<String> messages)
+            throws IOException {
+        if (isAbandoned.get()) {
+            return;
+        }
+        try {
+            StoreRetries.runTransfer(OPTIONAL_RETRY_COUNT, () -> {
+                copySegment(store, partition, segment);
+                return segment;
+            });
+        } catch (IOException failure) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw failure;
+            }
+            if (!isAbandoned.getAndSet(true)) {
+                messages.accept("warning: continuing without a copy in backup_location, so take a backup afterwards: "
+                        + Throwables.getRootCause(failure));
+            }
+            deleteCopy(partition, segment);
+        }
+    }
+
+    /** Frees the space of an incomplete copy. No backup has the segment, because the worker has not reported it. */
+    private void deleteCopy(int partition, SegmentInfo segment) {
+        try {
+            backup.deleteObjects(ObjectKeys.listKeys(List.of(segment)));
+            backup.deleteObjects(List.of(new LoadCopy(collection, partition, segment.getName()).formatKey()));
+        } catch (IOException _) {
+            // The descriptor remains, so `backup --keep` deletes the objects.
         }
     }
 

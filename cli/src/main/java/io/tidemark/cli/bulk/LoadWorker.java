@@ -292,10 +292,14 @@ final class LoadWorker implements Closeable {
         LoadCopier backupCopier = copier;
         if (backupCopier != null) {
             for (SegmentInfo segment : segments) {
-                StoreRetries.runTransfer(() -> {
-                    backupCopier.copySegment(store, partition, segment);
-                    return segment;
-                });
+                if (loader.isBackupCopyOptional()) {
+                    backupCopier.tryCopySegment(store, partition, segment, loader.messages);
+                } else {
+                    StoreRetries.runTransfer(() -> {
+                        backupCopier.copySegment(store, partition, segment);
+                        return segment;
+                    });
+                }
             }
         }
         return segments;

@@ -19,11 +19,16 @@ final class StoreRetries {
 
     @CanIgnoreReturnValue
     static <T> T runTransfer(IOSupplier<T> transfer) throws IOException {
+        return runTransfer(RETRY_COUNT, transfer);
+    }
+
+    @CanIgnoreReturnValue
+    static <T> T runTransfer(int maxRetryCount, IOSupplier<T> transfer) throws IOException {
         for (int retryCount = 0; ; retryCount++) {
             try {
                 return transfer.get();
             } catch (IOException failure) {
-                if (retryCount == RETRY_COUNT
+                if (retryCount == maxRetryCount
                         || failure instanceof NoSuchFileException
                         || failure instanceof DiskFullException
                         || Thread.currentThread().isInterrupted()) {

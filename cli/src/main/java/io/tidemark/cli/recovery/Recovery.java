@@ -86,6 +86,7 @@ public final class Recovery implements Closeable {
         loader = new BulkLoader(
                 client, null, options.temporaryDirectory, Runtime.getRuntime().availableProcessors(), messages);
         loader.requireClusterEndpoint();
+        loader.makeBackupCopyOptional();
         loader.setBackupCopyOptions(options.backupCopyOptions);
     }
 

@@ -14,6 +14,7 @@ import io.tidemark.api.log.LogClient.ChangePage;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.BatchRevocation;
 import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.testsupport.Polling;
@@ -205,6 +206,20 @@ class RemoteLogClientTest {
 
         assertThat(awaitMutations(recorder)).isEqualTo(selectMutations(expected, 1, 0));
         assertThat(log.client.readChanges(1, 0, 10, _ -> {}).changes()).isEqualTo(expected);
+    }
+
+    /** The floor is ahead of the writer's latest cut, as it is for a batch that was in transit at the start of a purge. */
+    @Test
+    void recordThatIsBuiltBelowThePurgeFloorCommitsOnlyInALaterBatch() throws Exception {
+        long floorTs = log.controller.getLatestCut().getTs() + 1_000_000;
+        log.controller.erasurePlan =
+                ErasurePlan.newBuilder().setBatchFloorTs(floorTs).build();
+
+        CompletableFuture<Change> change = appendRecord(buildRecord(1, "late", 0, 0));
+        AWAIT.until(() -> log.controller.getLatestCut().getTs() >= floorTs);
+        log.resumeSequencer(2 * PendingBatch.COMMIT_WINDOW_MICROS);
+
+        assertThat(change.join().commitTs()).isGreaterThan(floorTs);
     }
 
     @Test

@@ -273,7 +273,7 @@ final class RatisMember implements AutoCloseable {
 
     /** Ratis also reports the configuration that comes with a leader's snapshot, which may not have committed. */
     private void recordConfiguration(TermIndex entry, RaftConfigurationProto configuration) {
-        if (isRunning && entry.getIndex() <= division.getRaftLog().getLastCommittedIndex() && isInLog(entry)) {
+        if (isRunning && entry.getIndex() <= getCommitIndex() && isInLog(entry)) {
             departedMembers.recordConfiguration(configuration);
         }
     }
@@ -571,9 +571,14 @@ final class RatisMember implements AutoCloseable {
         return StateMachineAdapter.getCommand(entry);
     }
 
+    long getCommitIndex() {
+        return division.getRaftLog().getLastCommittedIndex();
+    }
+
     void compactLog(long term, long index, ByteString state) throws IOException {
-        if (index > division.getRaftLog().getLastCommittedIndex()) {
-            throw new IOException(groupName + " has been reopened and has not yet reached index " + index);
+        // The purge would delete the entries that the replay still needs.
+        if (index > stateMachine.getReplayedIndex()) {
+            throw new IOException(groupName + " has been reopened and has not yet replayed index " + index);
         }
         if (stateMachine.writeSnapshot(TermIndex.valueOf(term, index), state)) {
             purgeLog();

@@ -53,6 +53,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
     private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
+    private volatile long replayedIndex = -1;
     private volatile boolean isPaused;
     private volatile Runnable installationPreparer = () -> {};
     private volatile CompletableFuture<Void> reload = CompletableFuture.completedFuture(null);
@@ -141,6 +142,11 @@ final class StateMachineAdapter extends BaseStateMachine {
         isPaused = true;
     }
 
+    /** Returns the index of the last command or snapshot that this server has read for the delegate. It rises before the delegate's. */
+    long getReplayedIndex() {
+        return replayedIndex;
+    }
+
     boolean isPaused() {
         return isPaused;
     }
@@ -189,6 +195,7 @@ final class StateMachineAdapter extends BaseStateMachine {
             ByteString state = ChecksummedFiles.readFile(snapshot.getFile().getPath());
             pendingRestore = () -> delegate.restoreState(snapshot.getTerm(), snapshot.getIndex(), state);
             setLastAppliedTermIndex(snapshot.getTermIndex());
+            replayedIndex = Math.max(replayedIndex, snapshot.getIndex());
             latestSnapshot = snapshot;
         }
     }
@@ -196,6 +203,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
+        replayedIndex = entry.getIndex();
         ByteString result;
         try {
             completeness.recordAppliedEntry(entry.getTerm(), entry.getIndex());

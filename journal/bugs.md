@@ -10,7 +10,7 @@ and D numbers are disagreements between documents.
 | `n1_rollback_during_garbage_collection`, the rest: S3 | `StoreFaultSimulationTest` | [entry](bugs/n1-rollback-during-garbage-collection.md) |
 | `n2_loaded_rows_without_backup`, the rest of N2 | `known-bugs/n2_loaded_rows_without_backup.py` | [entry](bugs/n2-loaded-rows-not-repaired.md) |
 | N8: the loss of all controllers; N13: copied disks; N14: a diverged controller | `ClusterIdentityTest`, `StoreOwnershipTest`, `SnapshotContinuityTest` | [entry](bugs/limits-of-clocks-and-copies.md) |
-| `n16_stopped_clocks_answer_stale`, the rest: the readers are stopped too | `FreshnessProofTest` | [entry](bugs/n16-stopped-clocks-answer-stale.md) |
+| `n16_stopped_clocks_answer_stale`, the rest, or `stopped_machine_answers_stale`: the readers are stopped too | `FreshnessProofTest` | [entry](bugs/n16-stopped-clocks-answer-stale.md) |
 | N9: a tight delay shortens the copy hold | `ErasureSettingsTest` | [entry](bugs/n9-tight-delay-shortens-copy-hold.md) |
 | `n6_delayed_http_request_undoes_later_ones`, the rest: a proxy holds a request with its connection open | `LateRequestTest` | [entry](bugs/n6-delayed-http-request-undoes-later-ones.md) |
 | `previous_release_exports_empty_texts`; a fix was removed | `ClientCommandsTest`, `LegacyCommandsTest` | [entry](bugs/previous-release-exports-empty-texts.md) |
@@ -19,6 +19,9 @@ and D numbers are disagreements between documents.
 | `n19_vector_pages_omit_documents` | `VectorSearchTest` | [entry](bugs/n19-vector-pages-omit-documents.md) |
 | `n21_cursor_outlives_restart`, the rest: an outage with a reboot | `ClockFailoverTest` | [entry](bugs/n21-cursor-outlives-restart.md) |
 | `n32_restart_beside_lost_member_stops_writes` and [`replacement_stalls_after_restart`](bugs/replacement-stalls-after-restart.md); a fix of each was removed | `RestartBesideLostMemberTest` | [entry](bugs/n32-restart-beside-lost-member-stops-writes.md) |
+| `exclusion_beside_second_process`; no fix is possible | `SupersededRunTest` | [entry](bugs/excluded-peer-starts-waiting-process.md) |
+| `lost_successor_stops_sole_member`; no fix is possible | `SoleMemberHandoverTest` | [entry](bugs/sole-member-waits-for-lost-successor.md) |
+| `successor_leads_behind_hung_connection` | `ControllerClusterTest` | [entry](bugs/hung-machine-delays-successor.md) |
 | `n56_failover_on_slow_disks`, the rest | `StorageSyncTest` | [entry](bugs/n56-failover-on-slow-disks.md) |
 | K35, and the rest of `n27_lost_segment_stops_erasure`: a lost segment delays erasure | `DamageRecordsTest` | [entry](bugs/k35-lost-segment-delays-erasure.md) |
 | N28, the rest: a reindex delays every purge; also the rest of [`pin_during_reindex_keeps_earlier_delete`](bugs/pin-during-reindex-keeps-earlier-delete.md) | `ErasuresTest` | [entry](bugs/n28-reindex-restarts-erasure-delay.md) |
@@ -283,6 +286,50 @@ Many of these are faults of the fixes above, and were never released.
 | [verify_new_deletes_last_intact_backup](bugs/verify-new-deletes-last-intact-backup.md) | `BackupCopierTest` |
 | [failing_partial_repair_blocks_partition](bugs/failing-partial-repair-blocks-partition.md) | `StoreFaultSimulationTest` |
 | [restarted_peer_forgets_waiting_process](bugs/restarted-peer-forgets-waiting-process.md) | `SupersededRunTest` |
+| [apply_removes_scaled_readers](bugs/apply-removes-scaled-readers.md) | `deploy/test` |
+| [backup_saves_nothing_of_blocked_partitions](bugs/backup-saves-nothing-of-blocked-partitions.md) | `BackupCopierTest` |
+| [blocked_backup_needs_new_checkpoint](bugs/blocked-backup-needs-new-checkpoint.md) | `CheckpointWriterTest` |
+| [blocked_key_file_hides_revocation](bugs/blocked-key-file-hides-revocation.md) | `AuthenticatorTest` |
+| [encoding_corrupts_export](bugs/encoding-corrupts-export.md) | `InputFormatsTest` |
+| [export_unit_outlives_its_file](bugs/export-unit-outlives-its-file.md) | `SettingsBinderTest` |
+| [failed_backup_forgets_corrupt_copy](bugs/failed-backup-forgets-corrupt-copy.md) | `BackupCopierTest` |
+| [full_disk_reloads_substitutes](bugs/full-disk-reloads-substitutes.md) | `LostSegmentTest` |
+| [java_client_rounds_interval_bounds](bugs/java-client-rounds-interval-bounds.md) | `FacetValueTest` |
+| [large_write_leads](bugs/large-write-leads.md) | None; the fault was in the manual |
+| [later_load_gets_no_time_for_proof](bugs/later-load-gets-no-time-for-proof.md) | `LiveStoreCheckTest` |
+| [latest_salvage_prints_unconditional_switch](bugs/latest-salvage-prints-unconditional-switch.md) | `SalvageTest` |
+| [load_copy_keeps_backup_location_full](bugs/load-copy-keeps-backup-location-full.md) | `BackupCopierTest` |
+| [lost_history_excludes_intact_collection](bugs/lost-history-excludes-intact-collection.md) | `StoreFaultSimulationTest`, `LostSegmentTest` |
+| [mixed_batch_uploads_refuse_scan](bugs/mixed-batch-uploads-refuse-scan.md) | `BatchUploadTest` |
+| [n50_mixed_batch_waits_for_first_collection](bugs/n50-mixed-batch-waits-for-first-collection.md) | `BatchUploadTest`, `SpooledWriteTest` |
+| [n51_slow_download_refuses_large_response](bugs/n51-slow-download-refuses-large-response.md) | `SpooledResponseTest`, `StalledClientTest` |
+| [n80_merge_exhausts_native_memory](bugs/n80-merge-exhausts-native-memory.md) | `LargeMergeTest`, `JvmOptionsTest` |
+| [old_drain_hides_returned_node](bugs/old-drain-hides-returned-node.md) | `ErasuresTest` |
+| [partial_backup_expires_needed_load_copy](bugs/partial-backup-expires-needed-load-copy.md) | `BackupCopierTest` |
+| [prefix_key_takes_extra_share](bugs/prefix-key-takes-extra-share.md) | `KeyShareTest` |
+| [purge_completes_without_indexer](bugs/purge-completes-without-indexer.md) | `ErasuresTest` |
+| [purge_misses_spooled_response](bugs/purge-misses-spooled-response.md) | `SpoolTest` |
+| [quoted_delimiter_hides_row_above_header](bugs/quoted-delimiter-hides-row-above-header.md) | `InputFormatsTest` |
+| [reader_ready_before_brokers_reach_it](bugs/reader-ready-before-brokers-reach-it.md) | `NodeHealthTest` |
+| [recover_fails_on_full_backup_location](bugs/recover-fails-on-full-backup-location.md) | `LoadCopierTest` |
+| [refusal_alert_ignores_min_ts](bugs/refusal-alert-ignores-min-ts.md) | `alerts-test.yml` |
+| [refused_upload_inherits_pause](bugs/refused-upload-inherits-pause.md) | `PipelinedChangeTest` |
+| [reindex_keeps_purged_text_in_load_copy](bugs/reindex-keeps-purged-text-in-load-copy.md) | `BackupCopierTest` |
+| [reopened_member_purges_its_replay](bugs/reopened-member-purges-its-replay.md) | `CompactionTest` |
+| [repeated_delete_refused_after_kept](bugs/repeated-delete-refused-after-kept.md) | `ConditionalWriteTest` |
+| [restarted_peers_forget_generations](bugs/restarted-peers-forget-generations.md) | `SplitAddressTest`, `RecoveryAdviceTest`, `LogCompletenessTest` |
+| [retained_blocks_counted_for_each_search](bugs/retained-blocks-counted-for-each-search.md) | `ResidentFileTest` |
+| [salvage_ignores_substitutes_with_lost_history](bugs/salvage-ignores-substitutes-with-lost-history.md) | `RecoverySourceTest`, `StoreFaultSimulationTest`, `LostSegmentWriteTest`, `OmittedSegmentTest` |
+| [salvage_ignores_superseded_substitutes](bugs/salvage-ignores-superseded-substitutes.md) | `RecoverySourceTest` |
+| [salvage_replaces_repaired_collection](bugs/salvage-replaces-repaired-collection.md) | `OmittedSegmentTest`, `SalvageTest` |
+| [spooled_write_starts_after_close](bugs/spooled-write-starts-after-close.md) | `SpooledWriteTest` |
+| [stalled_tenants_refuse_other_collection](bugs/stalled-tenants-refuse-other-collection.md) | `ReadQueueTest` |
+| [stopped_spare_log_node_blocks_health](bugs/stopped-spare-log-node-blocks-health.md) | `GroupCoordinatorTest` |
+| [stream_import_holds_rows](bugs/stream-import-holds-rows.md) | `OpenPipeTest` |
+| [takeover_timeout_never_resets](bugs/takeover-timeout-never-resets.md) | `TakeoverDelayTest` |
+| [trash_directory_survives_rm](bugs/trash-directory-survives-rm.md) | `LocalObjectStoreTest` |
+| [vector_outage_removes_all_brokers](bugs/vector-outage-removes-all-brokers.md) | `HttpApiTest`, `ReadinessTest` |
+| [waiting_hybrid_searches_refuse_keyword_facets](bugs/waiting-hybrid-searches-refuse-keyword-facets.md) | `VectorOutageQuotaTest`, `WaitingSearchMemoryTest` |
 | [Console V1](bugs/console-v1-data-outlives-key.md) | `keys.test.js` |
 | [Console V2](bugs/console-v2-unchecked-field-returns.md) | `console.test.js` |
 | [Console V3](bugs/console-v3-values-differ.md) | `console.test.js` |

@@ -65,7 +65,7 @@ Without pacing, batches are smaller below saturation, so a query costs more CPU 
 
 ## Fairness
 
-[docs/load-control.md](../docs/load-control.md#fairness) has the new figures, whose build also has faster lanes. The old policy gave 17 to 47 ms beside facets, phrases and `exact`, so those
+[The runs of 0.6.0](scenario-runs-of-0.6.0.md#benchmarksfairness) have the new figures, whose build also has faster lanes. The old policy gave 17 to 47 ms beside facets, phrases and `exact`, so those
 floods did not show its fault. It failed 3 of 962 searches beside slow batches, 376 of 978 beside phrase batches and 18 of 982 beside long queries.
 
 The bound is about one time slice of the kernel for each thread that a search wakes on busy cores. The goal of twice the idle p99, 9 ms, is missed. A collection that floods one-core readers with

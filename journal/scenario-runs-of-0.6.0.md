@@ -59,3 +59,19 @@ The other 4,625 came in 12 s for which the CPU sampler has no data, so the machi
 | Queries/s | 4,000 | 8,000 | 12,000 | 3,400 |
 |---|---|---|---|---|
 | Result | 215 refused; p50 54 ms, p99 712; 3.6 core-ms | 26% failed, mostly in the replayer | 51% failed | None refused; 42 and 427 ms; 3.9 core-ms |
+
+## `benchmarks/fairness`
+
+The p99 in ms of the collection that is not flooded, from one run of each [command](../docs/load-control.md#fairness) on 8 virtual AMD EPYC cores. None of its searches was refused.
+
+| Flood | 6 shared cores | 1 core a reader | 2 cores for two readers |
+|---|--:|--:|--:|
+| None | 4 | 16 | 16 |
+| 4 clients with facets | 10 | 36 | 22 |
+| 128 clients with facets | 17 | 67 | 117 |
+| 128 with phrases | 17 | 27 | 38 |
+| 128 with `exact` | 13 | 70 | 48 |
+| 128 with 8,192 tokens | 21 | 35 | 62 |
+| Batches of 256 slow searches on 8 collections | 49 | 69 | 82 |
+| Batches of 14 MB of phrases | 62 | 91 | 124 |
+| An import with 8 connections | 141 to **182** | **170** | 130 |

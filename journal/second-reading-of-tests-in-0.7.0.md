@@ -59,6 +59,30 @@ Most changes add cases, follow a signature, or remove an `@ExpectedFailure`. The
 | `LogCompletenessTest` | As strict: the copy now stops at a fixed entry, where it depended on timing. |
 | `RestartBesideLostMemberTest`, `DelayedDropTest`, `OpenApiTest` | As strict. The delayed request must exist, and `drop_collection` is still called. |
 
+## Tests that changed after `9f5be818`
+
+These verdicts are by a reader who wrote none of the changes. A mutation is a temporary change that disables the fix.
+
+| Test | Verdict |
+|---|---|
+| `ShardMemberTest`, the replaced expected failure | The old case had no purge, and prescribed a design. The new ones and `ErasuresTest` require that a late batch is refused or erased, and fail by mutation. **They left two gaps:** they passed if a writer sent no true `built_ts`, or a merged report lost it. `RemoteLogClientTest` and `PendingWorkTest` now fail then. |
+| `ErasuresTest` | As strict. The added cut only starts the final scan, every expected blocker remains, and the case of the scan's order still uses a real timestamp. |
+| `ReadQueueTest.oneBlockedReadInEach...` | **Weaker alone,** because it declares its reads stalled, and no test covered the detection. `StalledCollectionsTest` now does, and fails by mutation. Reads that are only slow still fill the limit, by design. |
+| `BatchUploadTest` | **Weaker:** after its sleep of 500 ms, it could pass before any upload had started. It now waits for their files or for contention. All five cases fail by mutation. |
+| `StalledClientTest.unreadScans...`, 40 pages in place of 8 | As strict: the load rose, and the assertions are the same. Eight pages now fit, so dropping one is no longer required. |
+| `aPartialRepairKeepsALoad...`, `StoreModel` | Stricter: they check the served snapshots and their content, with four seeds, which all fail by mutation. The simulation now skips only superseded segments, and also looks for a base of each lost collection. |
+| `known-bugs/n2_loaded_rows_without_backup.py` | It shows the remaining bug. `LoadCopyTest` and the simulation have the fixed case. |
+| The history checker's expiry at a reindex | As strict: a command's `published_ts` gets the same 15 s as one that a write has shown. |
+| `CollectionReplacementTest`, `MonitoringTest`, `BackupCopierTest`, `CatalogHistoryTest`, `CommandIdentityTest`, `LostSegmentTest`, `SpooledWriteTest`, `ClusterIdentityTest`, three planted bugs | As strict. The patches plant the same defects; they apply, and were not run. |
+| `ConditionalWriteTest` | It checked only the text of the advice, and so missed that [the first advice deleted other documents](bugs/repeated-delete-refused-after-kept.md). It now also runs the advised repetition. |
+| `deploy/test` | It matched one spelling of `kubectl scale`, and now refuses any count above 0. It reads the manual and starts no API server, so it is weaker than `apply_removes_scaled_readers`. |
+
+**New expected failures.** Each of the nine ran, and failed on its bug's assertion. Those of N8, N13, N14 and N16 pass only with one kind of fix: N8's gives `recover` no log directory, N13's needs both controllers
+to start, N14's needs the repair before the next entry, and N16's needs a call to the controller. No fix exists for `exclusion_beside_second_process`. The ninth is `WaitingSearchMemoryTest`'s.
+
+**Timing.** Most new tests of the broker and of Raft that depend on time passed three runs beside four busy loops on four cores, and the latest ones a single run without that load. `HungMachineTest` needs its limit of 18 s, because the keepalive takes 20 s;
+its two cases took 17 to 18 s together. The remaining new sleeps are lower bounds, or can only hide a failure.
+
 ## The testers' scripts
 
 The scripts are not part of the project. Each version in the last column passed on the present code.
@@ -71,3 +95,6 @@ The scripts are not part of the project. Each version in the last column passed 
 | `drop_advice_fails_across_reindex` | It returns at once, because the manual's advice has changed. | It follows the advice with `identity_ts`, and stops with an error if that changes. |
 | `import_microsecond_versions` | It passes by a refusal, as it allows, but its control is refused too. | It repeats the import with the advised `--version-unit`, and requires the right rows. |
 | `reindexed_rows_replayed_from_log`, `power_loss_of_log_nodes`, `failed_fsync_in_controller_log`, `restart_proof_rejects_old_disks`, `worst_case_heads_restart` | They add cases and replace nothing. Each can fail. `power_loss_of_log_nodes` compares only ids. They were read, and not run again. | |
+| `stale_entries_below_snapshot` | Stricter: the verdict is unchanged, and the replacement also requires a snapshot among the uncommitted entries. | Read, and not run again by the reader. |
+| `recover_after_repair_omits_documents` | As strict, and it also requires the merge. | It fails on 0.4.0, with 978 of 2,000 documents. The reader did not run it on the present code. |
+| `excluded_peer_starts_waiting_process` | **Its first replacement was weaker:** it passed on `1b31a680`, where the original fails. A pass did not show that the excluded peer had replied. | It excludes again only if needed, and a pass requires that the second process waits for its first peer again. It fails on `1b31a680`. |

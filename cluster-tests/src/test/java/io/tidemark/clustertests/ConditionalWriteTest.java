@@ -162,6 +162,9 @@ class ConditionalWriteTest {
         assertThat(runDeleteWithPatch("tickets", new Patch("t-1", Map.of("status", "open")), arguments))
                 .contains("Deleted 2498 documents", "Kept 1 that changed meanwhile; run the command again")
                 .doesNotContain("spam");
+        assertThat(CommandResult.runCommand(cluster.getBrokers().getFirst(), "delete", arguments)
+                        .requireSuccess())
+                .startsWith("Deleted 0 documents");
         assertThat(CollectionContent.scanCollection(client, "tickets").documents())
                 .containsOnlyKeys("t-0", "t-1");
     }

@@ -19,7 +19,7 @@ and D numbers are disagreements between documents.
 | `n19_vector_pages_omit_documents` | `VectorSearchTest` | [entry](bugs/n19-vector-pages-omit-documents.md) |
 | `n21_cursor_outlives_restart`, the rest: an outage with a reboot | `ClockFailoverTest` | [entry](bugs/n21-cursor-outlives-restart.md) |
 | `n32_restart_beside_lost_member_stops_writes` and [`replacement_stalls_after_restart`](bugs/replacement-stalls-after-restart.md); a fix of each was removed | `RestartBesideLostMemberTest` | [entry](bugs/n32-restart-beside-lost-member-stops-writes.md) |
-| `exclusion_beside_second_process`; no fix is possible | `SupersededRunTest` | [entry](bugs/excluded-peer-starts-waiting-process.md) |
+| `exclusion_beside_second_process`; no fix is possible | `SplitAddressTest` | [entry](bugs/excluded-peer-starts-waiting-process.md) |
 | `lost_successor_stops_sole_member`; no fix is possible | `SoleMemberHandoverTest` | [entry](bugs/sole-member-waits-for-lost-successor.md) |
 | `successor_leads_behind_hung_connection` | `ControllerClusterTest` | [entry](bugs/hung-machine-delays-successor.md) |
 | `n56_failover_on_slow_disks`, the rest | `StorageSyncTest` | [entry](bugs/n56-failover-on-slow-disks.md) |
@@ -47,6 +47,7 @@ and D numbers are disagreements between documents.
 | K44, K45, K54, K64, K68 | [Kills, pauses, a drain and rolling restarts](bugs/k44-requests-fail-below-capacity.md) on 4 cores, but not near capacity. `AvailabilityTest` accepts no failure. |
 | K70, K71 | [Runs with spare cores](scenario-runs-of-0.5.0.md) |
 | K63, K65 | [Four trials each](bugs/k63-k65-not-reproduced.md), at a lower load |
+| N81, and a patch's estimate of work | [Large writes and patches](bugs/large-write-leads.md) stopped no node. |
 | A new node's RPC port stopped answering | [44 replacements under faults](bugs/leader-crash-during-removal-stops-group.md) |
 | With a lost segment, `cluster up` writes no `cluster.json` | `RepairModelTest` starts such a cluster |
 
@@ -295,7 +296,6 @@ Many of these are faults of the fixes above, and were never released.
 | [failed_backup_forgets_corrupt_copy](bugs/failed-backup-forgets-corrupt-copy.md) | `BackupCopierTest` |
 | [full_disk_reloads_substitutes](bugs/full-disk-reloads-substitutes.md) | `LostSegmentTest` |
 | [java_client_rounds_interval_bounds](bugs/java-client-rounds-interval-bounds.md) | `FacetValueTest` |
-| [large_write_leads](bugs/large-write-leads.md) | None; the fault was in the manual |
 | [later_load_gets_no_time_for_proof](bugs/later-load-gets-no-time-for-proof.md) | `LiveStoreCheckTest` |
 | [latest_salvage_prints_unconditional_switch](bugs/latest-salvage-prints-unconditional-switch.md) | `SalvageTest` |
 | [load_copy_keeps_backup_location_full](bugs/load-copy-keeps-backup-location-full.md) | `BackupCopierTest` |

@@ -5,25 +5,25 @@ unless marked "seen". [bugs.md](bugs.md) links the leads that have a result.
 
 ## Log, Raft and timestamps
 
-- Generations are in memory. If both peers restart and each reaches another of two processes, both processes act until the peers' next exchange.
-- Seen: the successor of a hung log node rejoined only after 20 s, when its peers' keepalives had failed, and that of a machine without power after 10.7 s. So did 0.6.0.
-- A member that is opened again for a higher generation forgets `acceptLoss` and its departed members, so it waits or refuses.
-- Seen: a member whose wall clock went back warns of a second process.
+- A member that is opened again forgets its departed members, on purpose, so it can wait for them.
+- `--accept-data-loss` reaches only the groups that wait at that moment. A shard that starts later inherits only the exclusion.
+- A peer whose disk stalls delays each status reply by 2 s, so a restart beside it could take 8 s longer. `RunProber`'s reconnect needs DNS.
+- Seen once each: a replacement took 28 s after a power loss beside a paused old node, and writes paused for 2.4 s when a leader of five was partly cut off.
+- `set-log-shards` can put a shard on both a spare and the node that it is to replace. `replace-member` then refuses that spare.
+- `drain NAME@ADDRESS` within 3 s of that process's last heartbeat succeeds, and is then undone.
 - A command's deadline is 5 s above the latest cut, so none commits while a cut takes over 2.5 s.
 - While the controllers have no leader, batches that have timed out never settle, so bulk writes can get `overloaded` instead of `unavailable`.
 - `SnapshotInstaller` waits for the reload without a timeout.
-- Seen: one history had six reports of early expiry just below a reindex's publication. The checker probably missed that publication while writes were stopped.
 - Only read by a tester: `RecipientCheck`, the nodes' readiness, the refusal of batches past their deadline, and clients that lower their timestamp.
-- Not tried: two processes on log-only nodes or under split DNS, five controllers, sole members with generations, and machines that are reverted with their memory.
+- Not tried: two processes with TLS or under split DNS, two or four controllers, machines that are reverted with their memory, and the batch floor after a restore of disks.
 
 ## Readers and brokers
 
-- A merge's native memory grows with its rows (N80). N81 has had no attempt.
-- `RETAINED_BYTES` counts a block once for each search. A key with only prefixes has one more share than it has collections.
-- While a read of the key file blocks, a later replacement is never read, so a revocation does not apply.
-- A patch's estimate of work omits the expansion of the stored text by normalization.
-- `TakeoverDelay` never resets its doubled timeout.
-- The test of every request field at its limit omits the operator's requests and the lines of a batch.
+- The test of every request field at its limit omits the nested objects and the largest numbers of the operator's requests.
+- Seen once: in an overload of 12 MB batches, 3,593 writes committed against 4,352 in 0.6.0, and 19 got `commit_unknown`. Their requests probably hold their bodies while they wait for a parser.
+- A temporary file whose open outlasts its timeout is closed only by the garbage collector. Four stalled operations block all of a broker's files, and a collection has two shares of them.
+- A reader that sends heartbeats but stalls in its reads is no outage, so 256 such collections should still refuse the others.
+- A broker that is cut off from only some readers passes `/readyz?scope=broker`.
 - No test would notice a further fall of vector recall above the gates (N20).
 - Only tested in one process: two indexers with one name and address, partly applied requests, and two loads in one cut.
 
@@ -31,24 +31,23 @@ unless marked "seen". [bugs.md](bugs.md) links the leads that have a result.
 
 - A lost history segment with a load gets no partial repair, so the other collections' pinned snapshots stay refused.
 - A reader that lacks a segment serves nothing of its partition during a long partial repair, or while a complete repair keeps failing.
-- A repair that commits after a salvage has read its partition is not noticed.
-- Seen: with one partition and an unflushed patch of a lost collection, `backup` saves nothing, and advises to check the indexers.
-- Seen: `drain --wait` of a reader times out with misleading advice while a segment is lost. Segments piled up unmerged during repeated repairs.
-- `FullDiskReloader` counts installed substitutes as obsolete, which can cause a needless reload.
+- Seen: segments piled up unmerged during repeated repairs. On a full store disk, three collections were refused while `/v1/admin/losses` stayed empty.
+- A salvage misses a whole repair of a `repairing` segment in the last 5 s before its publication. It uses an excluded collection's substitutes only once the checkpoint records its loss.
+- `ReindexReplay` reads an excluded source's own segments. A partial repair that runs out of heap may never be reported as a loss.
+- A load's probe of `backup_location` is not retried, and a location that hangs ends the load's lease. `--verify all` does not read a load's copy.
+- After a restore of disks and a new `--to`, loads copy to the old `backup_location` until that setting changes, and no `--keep` reaches those copies.
+- A load worker that resumes after a purge, and is killed at once, may leave its upload until the next scan. Without the kill, two runs left nothing.
 - A location that refuses even an empty object, and is full only of a killed run's objects, stays full.
-- `rm STORE/*` leaves the trash directory, so that rollback is not fenced. A regular file named `_trash-*` fails every pass. The unlink in that directory has no fsync.
-- A purge skips its scans if every indexer is drained and stopped. An old `drain NAME@ADDRESS` hides a node that later returns to that address.
-- A backup that waits for a purge which started after its pin can exit with 1.
 - A reindexed collection's source records leave the log if `backup_location` is set over an hour after a loss (the rest of N4).
-- `LiveStoreCheck`'s stopwatch runs on after a load without a proof, so a later load of that process can fail at once.
-- Not tried on real processes: a superseded partial repair, a recovery that races a partial repair, upgrades of large partitions, and loads with several workers.
+- Not tried on real processes: upgrades of large partitions or with recorded damage, load copies with the store on S3, and a merge under a real memory limit.
 
 ## Commands, clients and the console
 
-- A CSV row with a quoted comma above the header may be skipped as a title. `13.04.26` is refused as a version.
+- `13.04.26` is refused as a version. `import --stream --checkpoint` on a source that does not replay consumes rows before it reports the mismatch.
+- `import FILE FIFO` sends the file's last rows only once the FIFO has a writer. A worker of `bulk-load` can end with a bare `InterruptedException` after SIGTERM.
+- A search after the client's own drop and creation can show the old collection for up to 2 s. No alert fires if service discovery finds no broker.
 - Seen: a dated delete that ties with the stored version stops an import. It is found only while writing.
 - Python tries an excluded broker every 5 s, possibly with a write. The Java client widens a `Float` by its shortest text.
-- An interval's bound below -1.8e308 makes the Java client's `FacetCount` throw.
 - Seen: a hybrid cursor of 0.3.0 gets 400 instead of `cursor_expired`.
 - `wait-healthy` applies a broker's 30 s only if it has itself seen that broker unready.
 - The Kubernetes NetworkPolicy was accepted by an API server, but never enforced by a network plugin.

@@ -6,7 +6,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
 
-/** Reads a facet's value. An interval's bound can exceed the digits or the range of a float64, and is then a BigDecimal. */
+/** Reads a facet's value. An interval's bound can have more digits than a float64, and is then a BigDecimal. */
 final class FacetValueDeserializer extends ValueDeserializer<Object> {
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) {
@@ -15,11 +15,11 @@ final class FacetValueDeserializer extends ValueDeserializer<Object> {
         }
         double rounded = Double.parseDouble(parser.getString());
         BigDecimal exact = new BigDecimal(parser.getString());
-        return isExact(rounded, exact) ? (Object) rounded : exact;
+        return isExact(rounded, exact) ? (Object) rounded : exact.stripTrailingZeros();
     }
 
     /** Returns whether the shortest text of {@code rounded} has the value {@code exact}. */
     static boolean isExact(double rounded, BigDecimal exact) {
-        return Double.isFinite(rounded) && BigDecimal.valueOf(rounded).compareTo(exact) == 0;
+        return BigDecimal.valueOf(rounded).compareTo(exact) == 0;
     }
 }

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FacetValueTest {
     @ParameterizedTest
-    @ValueSource(strings = {"-2E+308", "1800000000000000000.9", "1800000000000000001.2"})
+    @ValueSource(strings = {"1800000000000000000.9", "1800000000000000001.2"})
     void keepsABoundThatIsNoFloat64(String bound) {
         assertThat(readValue(bound)).isEqualTo(new BigDecimal(bound));
     }

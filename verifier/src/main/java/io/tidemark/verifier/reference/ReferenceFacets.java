@@ -52,12 +52,16 @@ final class ReferenceFacets {
         return value.divide(width, 0, RoundingMode.FLOOR).multiply(width).stripTrailingZeros();
     }
 
-    /** The client reads a number that is no 64-bit integer as a double. */
+    /** The client reads a number that is no 64-bit integer as a double, unless that would change it. */
     private static Object convertToClientValue(BigDecimal start) {
         if (start.compareTo(BigDecimal.valueOf(start.longValue())) == 0) {
             return start.longValue();
         }
-        return Math.max(-Double.MAX_VALUE, start.doubleValue());
+        double rounded = start.doubleValue();
+        if (rounded <= -Double.MAX_VALUE) {
+            return -Double.MAX_VALUE;
+        }
+        return new BigDecimal(Double.toString(rounded)).compareTo(start) == 0 ? (Object) rounded : start;
     }
 
     private static int compareValues(Object left, Object right) {

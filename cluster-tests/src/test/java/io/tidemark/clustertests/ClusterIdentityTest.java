@@ -330,13 +330,13 @@ class ClusterIdentityTest {
                         "recover",
                         "--object-store=" + foreignDirectory.resolve("objects"),
                         "--collection=articles",
-                        "--replace")
+                        "--as=copy")
                 .requireSuccess();
         List<String> ids = new ArrayList<>();
-        for (ScanResponse page : client.scanPages("articles", ScanRequest.DEFAULT)) {
+        for (ScanResponse page : client.scanPages("copy", ScanRequest.DEFAULT)) {
             page.documents().forEach(document -> ids.add(document.id()));
         }
-        client.deleteCollection("articles");
+        client.deleteCollection("copy");
 
         assertThat(ids).contains("d0");
         assertThat(ids).as("the recovered ids").contains("unflushed");

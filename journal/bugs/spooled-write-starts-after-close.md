@@ -7,6 +7,8 @@
 
 **Fix.** Each write also tests, when it starts, whether the connection has ended since the probe.
 
-**Cost.** A client that shuts down only its output, and does so after the probe, gets `unavailable` for the batch's writes that have not started.
+**The rest** (`half_closed_batch_starts_after_close`, found by the tester of this fix). Once a client has shut down its output, its close is invisible. The probe of such a client now holds for 250 ms.
 
-**Test.** `SpooledWriteTest.aCloseAfterTheCheckOfTheBatchStopsItsWaitingWrite`, which failed before.
+**Cost.** A client that shuts down only its output gets `unavailable` for the batch's writes that start later than that, or after a shutdown that follows the probe.
+
+**Test.** `SpooledWriteTest.aCloseAfterTheCheckOfTheBatchStopsItsWaitingWrite` and `theProbeOfAHalfClosedConnectionAdmitsNoLaterWrite`, which failed before.

@@ -48,6 +48,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     /** A request that the client could not send while the socket was full has arrived by then. */
     private static final long BACKLOG_ARRIVAL_MS = 1_000;
 
+    /** About as long as a {@link DisconnectionProbe} takes. */
+    private static final long PROBE_VALIDITY_MS = 250;
+
     enum State {
         /** Waits for the head of a request. */
         IDLE,
@@ -79,8 +82,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private boolean isLastRequest;
     private volatile boolean isInputEnded;
-    /** True if the input had ended before a probe, which then tells a close from a shutdown of the client's output. */
-    private volatile boolean isEndProbed;
+    /** Until then, the probe that found a client waiting after the end of its input holds. A later close would be invisible. */
+    private volatile long probeExpiryNanos = System.nanoTime();
     /** The TLS engine answers a client's close_notify with its own, so no response can follow, although TCP stays open. */
     private volatile boolean isTlsClosed;
 
@@ -181,7 +184,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** The writes of a batch share one probe, and can wait for memory or a parser after it. */
     private boolean hasEndedSinceProbe() {
-        return !channel.isActive() || isTlsClosed || hasPipelined || (isInputEnded && !isEndProbed);
+        return !channel.isActive()
+                || isTlsClosed
+                || hasPipelined
+                || (isInputEnded && System.nanoTime() - probeExpiryNanos >= 0);
     }
 
     /** Waits for one more poll of the socket, because the read that completes a request does not see an end of stream behind it. */
@@ -203,10 +209,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         if (!isInputEnded || isWriting || responseBytes.get() > 0) {
             return CompletableFuture.completedFuture(!isInputEnded);
         }
-        isEndProbed = true;
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         channel.pipeline().addAfter(channel.pipeline().context(decoder).name(), null, new DisconnectionProbe(result));
-        return result;
+        return result.whenComplete(
+                (_, _) -> probeExpiryNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PROBE_VALIDITY_MS));
     }
 
     private void runRequest(HttpRequest head, RequestBody requestBody, long arrivalNanos, DelayGuard guard) {

@@ -51,11 +51,14 @@ class SpooledWriteTest extends HttpServerFixture {
     void writeResponse(JsonGenerator json) {}
 
     /** Returns once the batch's write waits for {@code memory}. */
-    private Socket sendBlockedBatch(Reservation memory) throws IOException {
+    private Socket sendBlockedBatch(Reservation memory, boolean endsOutput) throws IOException {
         memory.setCollectionName("tickets");
         memory.reserveBytes(4L * BodyReader.BODY_MEMORY_FACTOR * BODY_BYTES);
         Socket socket = sendText("POST /v1/batch HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: "
                 + BATCH.length() + "\r\n\r\n" + BATCH);
+        if (endsOutput) {
+            socket.shutdownOutput();
+        }
         Polling.createPoller(Duration.ofSeconds(60), Duration.ofMillis(5)).until(budget::pollContention);
         return socket;
     }
@@ -63,7 +66,7 @@ class SpooledWriteTest extends HttpServerFixture {
     @Test
     void aCloseAfterTheCheckOfTheBatchStopsItsWaitingWrite() throws Exception {
         try (Reservation memory = budget.openReservation()) {
-            Socket socket = sendBlockedBatch(memory);
+            Socket socket = sendBlockedBatch(memory, /* endsOutput= */ false);
             DelayGuard guard = waitingGuard.join();
             assertThat(guard.isClientWaiting().getAsBoolean()).isTrue();
 
@@ -76,10 +79,21 @@ class SpooledWriteTest extends HttpServerFixture {
     }
 
     @Test
+    void theProbeOfAHalfClosedConnectionAdmitsNoLaterWrite() throws Exception {
+        try (Reservation memory = budget.openReservation()) {
+            var _ = sendBlockedBatch(memory, /* endsOutput= */ true);
+            DelayGuard guard = waitingGuard.join();
+
+            Polling.createPoller(Duration.ofSeconds(10), Duration.ofMillis(5))
+                    .until(() -> !guard.isClientWaiting().getAsBoolean());
+        }
+    }
+
+    @Test
     void writeThatWaitsForMemoryPastItsTimeoutDoesNotStart() throws Exception {
         Socket socket;
         try (Reservation memory = budget.openReservation()) {
-            socket = sendBlockedBatch(memory);
+            socket = sendBlockedBatch(memory, /* endsOutput= */ false);
             Thread.sleep(TIMEOUT_MS);
         }
 

@@ -44,11 +44,12 @@ public final class BackupExpiry {
      */
     public int deleteExpiredBackups(Duration retention, Set<String> sourceKeys) throws IOException {
         List<String> keys = Checkpoints.listKeys(store);
-        int deletedCount = deleteCheckpoints(
-                keys,
-                retention,
-                findLastCompleteBackups(
-                        keys, new IncompleteCollections(committed.content(), damagedKeys).listCollections()));
+        IncompleteCollections incomplete = new IncompleteCollections(committed.content(), damagedKeys);
+        Set<String> neededKeys = findLastCompleteBackups(keys, incomplete.listCollections());
+        if (!incomplete.isEmpty() && incomplete.listCollections().isEmpty()) {
+            findReplayBase(keys).ifPresent(neededKeys::add);
+        }
+        int deletedCount = deleteCheckpoints(keys, retention, neededKeys);
         Set<String> loadedNames = expireLoadCopies(/* isCommitted= */ true);
         deleteUnnamedObjects(location.getDeletionCandidates(), loadedNames);
         abortUploads(sourceKeys);
@@ -120,6 +121,19 @@ public final class BackupExpiry {
                 .toList();
         store.deleteObjects(expiredKeys);
         return expiredKeys.size();
+    }
+
+    /** Returns the newest earlier backup that lacks no collection. A hidden one has no earlier version to look for. */
+    private Optional<String> findReplayBase(List<String> keys) throws IOException {
+        for (String key : keys.reversed()) {
+            if (key.compareTo(committed.key()) < 0
+                    && StoredCheckpoint.readCheckpoint(store, key)
+                            .filter(older -> new IncompleteCollections(older.content(), damagedKeys).isEmpty())
+                            .isPresent()) {
+                return Optional.of(key);
+            }
+        }
+        return Optional.empty();
     }
 
     /** For each of {@code collections}, returns the earlier backups that had it, back to an intact one. */

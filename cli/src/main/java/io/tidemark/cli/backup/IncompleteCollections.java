@@ -60,6 +60,12 @@ final class IncompleteCollections implements Predicate<Collection> {
         return Partitioning.hasPartition(collection, partition, backup.getManifestsCount());
     }
 
+    /** Returns true if no collection is incomplete, not even a hidden one. Only such a backup is a base for a replay. */
+    boolean isEmpty() {
+        return backup.getCollectionsList().stream().noneMatch(this);
+    }
+
+    /** Omits the hidden ones. */
     List<Collection> listCollections() {
         return backup.getCollectionsList().stream()
                 .filter(collection -> !CollectionNames.isHidden(collection.getName()) && test(collection))

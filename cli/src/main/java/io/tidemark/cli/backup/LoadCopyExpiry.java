@@ -36,9 +36,7 @@ final class LoadCopyExpiry {
                     && !checkpoint.getLaterCollectionIdsList().contains(copy.collectionId());
         }
         // A replay needs a base that is whole for every collection of its partition.
-        return isCommitted
-                && incomplete.listCollections().isEmpty()
-                && dependents.stream().allMatch(this::hasAllRows);
+        return isCommitted && incomplete.isEmpty() && dependents.stream().allMatch(this::hasAllRows);
     }
 
     /** A checkpoint's catalog can be slightly newer than its manifests. */

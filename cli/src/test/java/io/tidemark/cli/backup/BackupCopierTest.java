@@ -170,6 +170,23 @@ class BackupCopierTest {
     }
 
     @Test
+    void aBackupThatLacksAHiddenCollectionKeepsTheBaseOfAReplay() throws Exception {
+        replaceSegments(1);
+        runBackup(target, Duration.ZERO);
+        List<String> baseKeys = Checkpoints.listKeys(target);
+        String descriptorKey = writeLoadCopy(createCollection(1, "odd").build());
+        evenCollections = List.of(
+                createCollection(2, CollectionNames.createHiddenName("even", 0)).build());
+        replaceSegments(3, 4);
+        damageObject(sourceDirectory.resolve(formatKey(4)), "missing");
+
+        runBackup(target, Duration.ZERO);
+        runBackup(target, Duration.ZERO);
+
+        assertThat(target.listKeys("")).contains(descriptorKey, formatKey(1)).containsAll(baseKeys);
+    }
+
+    @Test
     void aRunningReindexKeepsNoCopyOfItsSourcesLoad() throws Exception {
         replaceSegments(1);
         runBackup(target, Duration.ZERO);

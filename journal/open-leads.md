@@ -32,7 +32,7 @@ unless marked "seen". [bugs.md](bugs.md) links the leads that have a result.
 - A lost history segment with a load gets no partial repair, so the other collections' pinned snapshots stay refused.
 - A reader that lacks a segment serves nothing of its partition during a long partial repair, or while a complete repair keeps failing.
 - Seen: segments piled up unmerged during repeated repairs. On a full store disk, three collections were refused while `/v1/admin/losses` stayed empty.
-- A salvage misses a whole repair of a `repairing` segment in the last 5 s before its publication. It uses an excluded collection's substitutes only once the checkpoint records its loss.
+- A salvage misses a repair of unrecorded damage in the last 5 s before its publication. It uses an excluded collection's substitutes only once the checkpoint records its loss.
 - `ReindexReplay` reads an excluded source's own segments. A partial repair that runs out of heap may never be reported as a loss.
 - A load's probe of `backup_location` is not retried, and a location that hangs ends the load's lease. `--verify all` does not read a load's copy.
 - After a restore of disks and a new `--to`, loads copy to the old `backup_location` until that setting changes, and no `--keep` reaches those copies.

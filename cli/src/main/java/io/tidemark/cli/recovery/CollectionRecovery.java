@@ -21,8 +21,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -236,8 +238,13 @@ final class CollectionRecovery implements Closeable {
     /** The copy is meant to take the place of a live collection, which a repair may have made whole since its partition was read. */
     private void checkNotRepaired(ObjectStore liveStore) throws IOException {
         List<SegmentLoss> losses = client.listLosses();
+        Set<String> reportedKeys = client.getStatusJson()
+                .required("damaged_objects")
+                .valueStream()
+                .map(object -> object.required("key").asString())
+                .collect(Collectors.toSet());
         for (OmittedSegment segment : omittedSegments) {
-            if (segment.isRepaired(collection, losses, liveStore)) {
+            if (segment.isRepaired(collection, losses, reportedKeys, liveStore)) {
                 throw new UnrecoverableCollectionException(
                         "segment " + segment.info().getName()
                                 + ", whose rows the salvage lacks, is no longer lost. If GET /v1/admin/losses still lists the"

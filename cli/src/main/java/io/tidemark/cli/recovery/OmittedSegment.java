@@ -28,8 +28,10 @@ record OmittedSegment(PartitionManifest manifest, SegmentInfo info, Set<String> 
      * Returns true if the cluster has the collection's rows of this segment again, so that the salvage would discard them.
      *
      * @param losses the cluster's current ones, which are up to 5 s newer than its checkpoint
+     * @param reportedKeys those of its current {@code damaged_objects}
      */
-    boolean isRepaired(Collection collection, List<SegmentLoss> losses, ObjectStore store) throws IOException {
+    boolean isRepaired(Collection collection, List<SegmentLoss> losses, Set<String> reportedKeys, ObjectStore store)
+            throws IOException {
         if (losses.stream()
                 .anyMatch(loss -> loss.segment().equals(info.getName())
                         && loss.collections().contains(collection.getName()))) {
@@ -40,7 +42,13 @@ record OmittedSegment(PartitionManifest manifest, SegmentInfo info, Set<String> 
         boolean wasLost = DamagedSegment.listSegments(manifest).stream()
                 .anyMatch(segment -> segment.info().equals(info) && segment.isLost());
         boolean isLost = losses.stream().anyMatch(loss -> loss.segment().equals(info.getName()));
-        return (wasNeeded && (wasLost || isLost)) || isReplaced(collection, store) || areObjectsValid(store);
+        boolean hasDamageEnded = DamagedSegment.listSegments(manifest).stream()
+                        .anyMatch(segment -> segment.info().equals(info))
+                && SegmentObject.listObjects(manifest.getPartition(), List.of(info)).stream()
+                        .noneMatch(object -> reportedKeys.contains(object.getKey()));
+        return (wasNeeded && (wasLost || isLost || hasDamageEnded))
+                || isReplaced(collection, store)
+                || areObjectsValid(store);
     }
 
     private boolean isReplaced(Collection collection, ObjectStore store) throws IOException {

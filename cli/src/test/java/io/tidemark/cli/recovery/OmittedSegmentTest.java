@@ -36,6 +36,7 @@ class OmittedSegmentTest {
 
     private final PartitionManifest.Builder manifest =
             PartitionManifest.newBuilder().addSegments(SEGMENT);
+    private Set<String> damagedKeys = Set.of();
     private ObjectStore store;
 
     @BeforeEach
@@ -49,40 +50,58 @@ class OmittedSegmentTest {
         manifest.addDamageBuilder().setSegmentName(SEGMENT.getName()).setState(SegmentDamage.State.LOST);
         OmittedSegment omitted = createOmittedSegment();
 
-        assertThat(omitted.isRepaired(COLLECTION, listLosses("tickets"), store)).isFalse();
-        assertThat(omitted.isRepaired(COLLECTION, listLosses("other"), store)).isTrue();
-        assertThat(omitted.isRepaired(COLLECTION, List.of(), store)).isTrue();
+        assertThat(omitted.isRepaired(COLLECTION, listLosses("tickets"), damagedKeys, store))
+                .isFalse();
+        assertThat(omitted.isRepaired(COLLECTION, listLosses("other"), damagedKeys, store))
+                .isTrue();
+        assertThat(omitted.isRepaired(COLLECTION, List.of(), damagedKeys, store))
+                .isTrue();
     }
 
     @Test
     void aPartialRepairCountsBeforeItsCheckpoint() throws IOException {
         manifest.addDamageBuilder().setSegmentName(SEGMENT.getName()).setState(SegmentDamage.State.REPAIRING);
         OmittedSegment omitted = createOmittedSegment();
+        damagedKeys = Set.of(KEY);
 
-        assertThat(omitted.isRepaired(COLLECTION, List.of(), store)).isFalse();
-        assertThat(omitted.isRepaired(COLLECTION, listLosses("other"), store)).isTrue();
+        assertThat(omitted.isRepaired(COLLECTION, List.of(), damagedKeys, store))
+                .isFalse();
+        assertThat(omitted.isRepaired(COLLECTION, listLosses("other"), damagedKeys, store))
+                .isTrue();
+    }
+
+    @Test
+    void aWholeRepairCountsBeforeItsCheckpoint() throws IOException {
+        manifest.addDamageBuilder().setSegmentName(SEGMENT.getName()).setState(SegmentDamage.State.REPAIRING);
+
+        assertThat(createOmittedSegment().isRepaired(COLLECTION, List.of(), damagedKeys, store))
+                .isTrue();
     }
 
     @Test
     void unrecordedDamageIsRepairedOnceTheSegmentIsReplaced() throws IOException {
         OmittedSegment omitted = createOmittedSegment();
-        assertThat(omitted.isRepaired(COLLECTION, List.of(), store)).isFalse();
+        assertThat(omitted.isRepaired(COLLECTION, List.of(), damagedKeys, store))
+                .isFalse();
 
         manifest.clearSegments().setVersion(1);
         writeCheckpoint(2);
 
-        assertThat(omitted.isRepaired(COLLECTION, List.of(), store)).isTrue();
+        assertThat(omitted.isRepaired(COLLECTION, List.of(), damagedKeys, store))
+                .isTrue();
     }
 
     @Test
     void unrecordedDamageIsRepairedOnceTheObjectIsValid() throws IOException {
         OmittedSegment omitted = createOmittedSegment();
         Path object = Files.write(directory.resolve("store").resolve(KEY), new byte[1]);
-        assertThat(omitted.isRepaired(COLLECTION, List.of(), store)).isFalse();
+        assertThat(omitted.isRepaired(COLLECTION, List.of(), damagedKeys, store))
+                .isFalse();
 
         Files.write(object, new byte[Long.BYTES]);
 
-        assertThat(omitted.isRepaired(COLLECTION, List.of(), store)).isTrue();
+        assertThat(omitted.isRepaired(COLLECTION, List.of(), damagedKeys, store))
+                .isTrue();
     }
 
     private OmittedSegment createOmittedSegment() {

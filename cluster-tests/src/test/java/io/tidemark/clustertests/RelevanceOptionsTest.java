@@ -23,6 +23,7 @@ import io.tidemark.client.WriteRequest;
 import io.tidemark.testsupport.Polling;
 import io.tidemark.verifier.reference.ReferenceCollection;
 import io.tidemark.verifier.reference.ResponseChecker;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -253,10 +254,10 @@ class RelevanceOptionsTest {
                 .containsEntry(
                         "time",
                         List.of(
-                                new FacetCount(1.8e18, 2),
+                                new FacetCount(new BigDecimal("1800000000000000002.5"), 2),
                                 new FacetCount(base + 5, 1),
-                                new FacetCount(1.8e18, 3),
-                                new FacetCount(1.8e18, 1)));
+                                new FacetCount(new BigDecimal("1800000000000000007.5"), 3),
+                                new FacetCount(new BigDecimal("1800000000000000012.5"), 1)));
     }
 
     @Test

@@ -23,6 +23,7 @@ import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.api.proto.DropCollection;
 import io.tidemark.api.proto.EditManifests;
 import io.tidemark.api.proto.ErasurePlan;
+import io.tidemark.api.proto.LostSnapshots;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.PartialRepair;
@@ -496,6 +497,67 @@ class StoreFaultSimulationTest {
                 .hasSize(1)
                 .doesNotContain(newerLoadId);
         runSteps(STEP_COUNT / 4, this::runStep);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {2, 4, 8, 10})
+    @ExpectedFailure(bug = "lost_history_blocks_log_replay", message = "the collections without current rows")
+    void theLogRepairsLaterWritesToALoadWithLostHistory(long seed) throws IOException {
+        checkPartialRepairKeepsNewerLoad(seed, true);
+        List<Collection> lostCollections = listCollectionsWithoutCurrentRows();
+        LostSnapshots range = controller.getManifest(0).getPartialRepair().getLostHistory(0);
+        long newerLoadId = range.getCollectionIds(0);
+        SegmentInfo flushed = MergePolicy.listOrdinarySegments(
+                        controller.getManifest(0).getSegmentsList())
+                .getLast();
+        assertThat(SegmentCollections.containsId(flushed, newerLoadId)).isTrue();
+
+        loseSegmentAndRepair(flushed);
+
+        assertThat(listCollectionsWithoutCurrentRows())
+                .as("the collections without current rows")
+                .isEqualTo(lostCollections);
+        assertThat(listDamagedCollections(segment -> !segment.isHistory())).isEqualTo(lostCollections);
+        assertThat(PartialRepairs.hasSnapshot(
+                        controller.getManifest(0).getPartialRepair(), newerLoadId, range.getBeforeTs() - 1))
+                .isFalse();
+        runSteps(STEP_COUNT / 4, this::runStep);
+    }
+
+    /** The remaining lost segment has only an excluded collection. */
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {2, 4, 8, 10})
+    @ExpectedFailure(bug = "restored_load_stays_excluded", message = "the collections without current rows")
+    void aLoadWhoseSegmentReturnsIsNoLongerExcluded(long seed) throws IOException {
+        startCluster(seed);
+        Collection olderLoad = loadCollection();
+        writeAndFlushEachCollection();
+        mergeAllSegments(0);
+        Collection newerLoad = loadCollection();
+        List<SegmentInfo> segments =
+                MergePolicy.listOrdinarySegments(controller.getManifest(0).getSegmentsList());
+        assertThat(SegmentCollections.streamIds(segments.getLast())).containsExactly(newerLoad.getId());
+        Set<String> olderKeys = Set.copyOf(ObjectKeys.listKeys(segments.subList(0, 1)));
+        Map<String, byte[]> olderObjects = Map.copyOf(Maps.filterKeys(store.objects, olderKeys::contains));
+        removeSegments(segments);
+        repairAllDamage();
+        assertThat(listCollectionsWithoutCurrentRows()).containsExactlyInAnyOrder(olderLoad, newerLoad);
+
+        store.objects.putAll(olderObjects);
+        repairAllDamage();
+
+        assertThat(listCollectionsWithoutCurrentRows())
+                .as("the collections without current rows")
+                .containsExactly(newerLoad);
+        runSteps(STEP_COUNT / 4, this::runStep);
+    }
+
+    /** Returns the collections of which a reader with the substitutes of partition 0 refuses the latest snapshot. */
+    private List<Collection> listCollectionsWithoutCurrentRows() {
+        PartialRepair repair = controller.getManifest(0).getPartialRepair();
+        return controller.listCollections("").stream()
+                .filter(collection -> !PartialRepairs.hasSnapshot(repair, collection.getId(), Long.MAX_VALUE))
+                .toList();
     }
 
     private void checkPartialRepairKeepsNewerLoad(long seed, boolean losesHistory) throws IOException {

@@ -34,6 +34,7 @@ and D numbers are disagreements between documents.
 | K48: latency in overload; the test covers writes, and a fix was reverted | `WriteCreditsTest` | [entry](bugs/k48-commit-latency-in-overload.md) |
 | `purge_fills_disk_and_stops_writes`, the rest: a partition that is larger than the space above the minimum | `RewriteAdmissionTest` | [entry](bugs/purge-fills-disk.md) |
 | `waiting_hybrid_searches_refuse_keyword_facets`, the rest: a lagging lane | `WaitingSearchMemoryTest` | [entry](bugs/waiting-hybrid-searches-refuse-keyword-facets.md) |
+| `batched_hybrid_searches_refuse_keyword_facets` | `known-bugs/batched_hybrid_searches_refuse_keyword_facets.py` | [entry](bugs/batched-hybrid-searches-refuse-keyword-facets.md) |
 | K51: an import delays other searches | `SearchBesideImportTest` | [entry](bugs/k51-import-delays-searches.md) |
 | K50, the rest: very large responses in a heap below 1 GiB | `MemoryBudgetTest` | [entry](bugs/k50-shared-response-memory.md) |
 | `recover_refuses_collection_published_during_pause`, the rest: stalled flushes on a low disk | `CheckpointWriterTest` | [entry](bugs/recover-refuses-collection-published-during-pause.md) |

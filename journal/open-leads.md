@@ -8,6 +8,7 @@ unless marked "seen". [bugs.md](bugs.md) links the leads that have a result.
 - A member that is opened again forgets its departed members, on purpose, so it can wait for them.
 - `--accept-data-loss` reaches only the groups that wait at that moment. A shard that starts later inherits only the exclusion.
 - A peer whose disk stalls delays each status reply by 2 s, so a restart beside it could take 8 s longer. `RunProber`'s reconnect needs DNS.
+- Seen: a follower whose last byte and reserve another program has taken keeps its truncated log, stays degraded and blocks a purge. Its snapshot probably needs space.
 - Seen once each: a replacement took 28 s after a power loss beside a paused old node, and writes paused for 2.4 s when a leader of five was partly cut off.
 - `set-log-shards` can put a shard on both a spare and the node that it is to replace. `replace-member` then refuses that spare.
 - `drain NAME@ADDRESS` within 3 s of that process's last heartbeat succeeds, and is then undone.
@@ -23,7 +24,8 @@ unless marked "seen". [bugs.md](bugs.md) links the leads that have a result.
 - Seen once: in an overload of 12 MB batches, 3,593 writes committed against 4,352 in 0.6.0, and 19 got `commit_unknown`. Their requests probably hold their bodies while they wait for a parser.
 - A temporary file whose open outlasts its timeout is closed only by the garbage collector. Four stalled operations block all of a broker's files, and a collection has two shares of them.
 - A reader that sends heartbeats but stalls in its reads is no outage, so 256 such collections should still refuse the others.
-- A broker that is cut off from only some readers passes `/readyz?scope=broker`.
+- A broker passes `/readyz?scope=broker` while it is cut off from only some readers, and (seen) while a blocked key file makes it refuse every key.
+- Seen: a slow upload that is in progress at SIGTERM gets a retryable 503. Searches that arrive before a pause counts as an outage escape `VectorOutageQuota`.
 - No test would notice a further fall of vector recall above the gates (N20).
 - Only tested in one process: two indexers with one name and address, partly applied requests, and two loads in one cut.
 
@@ -33,6 +35,9 @@ unless marked "seen". [bugs.md](bugs.md) links the leads that have a result.
 - A reader that lacks a segment serves nothing of its partition during a long partial repair, or while a complete repair keeps failing.
 - Seen: segments piled up unmerged during repeated repairs. On a full store disk, three collections were refused while `/v1/admin/losses` stayed empty.
 - A salvage misses a repair of unrecorded damage in the last 5 s before its publication. It uses an excluded collection's substitutes only once the checkpoint records its loss.
+- `--keep` gives up load copies for space without testing that it then suffices. It deletes a blocked backup even if that has the only intact copy of a collection that no complete one has.
+- If blocked partitions have different flushes, `recover` from their backup needs `--latest`. "Recovered N rows" counts versioned deletes.
+- Seen: if a lost history segment returns while the collection's own segment is lost, its snapshots stay refused.
 - `ReindexReplay` reads an excluded source's own segments. A partial repair that runs out of heap may never be reported as a loss.
 - A load's probe of `backup_location` is not retried, and a location that hangs ends the load's lease. `--verify all` does not read a load's copy.
 - After a restore of disks and a new `--to`, loads copy to the old `backup_location` until that setting changes, and no `--keep` reaches those copies.
@@ -43,6 +48,7 @@ unless marked "seen". [bugs.md](bugs.md) links the leads that have a result.
 
 ## Commands, clients and the console
 
+- Seen: above a CSV header, a text id alone and a row with more cells than the header are skipped as titles.
 - `13.04.26` is refused as a version. `import --stream --checkpoint` on a source that does not replay consumes rows before it reports the mismatch.
 - `import FILE FIFO` sends the file's last rows only once the FIFO has a writer. A worker of `bulk-load` can end with a bare `InterruptedException` after SIGTERM.
 - A search after the client's own drop and creation can show the old collection for up to 2 s. No alert fires if service discovery finds no broker.

@@ -501,7 +501,6 @@ class StoreFaultSimulationTest {
 
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {2, 4, 8, 10})
-    @ExpectedFailure(bug = "lost_history_blocks_log_replay", message = "the collections without current rows")
     void theLogRepairsLaterWritesToALoadWithLostHistory(long seed) throws IOException {
         checkPartialRepairKeepsNewerLoad(seed, true);
         List<Collection> lostCollections = listCollectionsWithoutCurrentRows();
@@ -524,22 +523,39 @@ class StoreFaultSimulationTest {
         runSteps(STEP_COUNT / 4, this::runStep);
     }
 
-    /** The remaining lost segment has only an excluded collection. */
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {2, 4, 8, 10})
-    @ExpectedFailure(bug = "restored_load_stays_excluded", message = "the collections without current rows")
     void aLoadWhoseSegmentReturnsIsNoLongerExcluded(long seed) throws IOException {
+        checkReturnOfOlderLoad(seed, false);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {2, 4, 8, 10})
+    void aLoadWhoseSegmentReturnsWithoutItsHistoryHasItsCurrentRows(long seed) throws IOException {
+        checkReturnOfOlderLoad(seed, true);
+    }
+
+    /** The remaining lost ordinary segment has only an excluded collection. */
+    private void checkReturnOfOlderLoad(long seed, boolean losesHistory) throws IOException {
         startCluster(seed);
         Collection olderLoad = loadCollection();
+        for (int index = 0; losesHistory && index < 60; index++) {
+            writeRecord(olderLoad);
+        }
         writeAndFlushEachCollection();
         mergeAllSegments(0);
+        if (losesHistory) {
+            assertThat(controller.getManifest(0).getSegmentsList())
+                    .anyMatch(segment ->
+                            segment.getExpiresTs() != 0 && SegmentCollections.containsId(segment, olderLoad.getId()));
+        }
         Collection newerLoad = loadCollection();
         List<SegmentInfo> segments =
                 MergePolicy.listOrdinarySegments(controller.getManifest(0).getSegmentsList());
         assertThat(SegmentCollections.streamIds(segments.getLast())).containsExactly(newerLoad.getId());
         Set<String> olderKeys = Set.copyOf(ObjectKeys.listKeys(segments.subList(0, 1)));
         Map<String, byte[]> olderObjects = Map.copyOf(Maps.filterKeys(store.objects, olderKeys::contains));
-        removeSegments(segments);
+        removeSegments(losesHistory ? controller.getManifest(0).getSegmentsList() : segments);
         repairAllDamage();
         assertThat(listCollectionsWithoutCurrentRows()).containsExactlyInAnyOrder(olderLoad, newerLoad);
 
@@ -549,6 +565,12 @@ class StoreFaultSimulationTest {
         assertThat(listCollectionsWithoutCurrentRows())
                 .as("the collections without current rows")
                 .containsExactly(newerLoad);
+        assertThat(listDamagedSegments().stream()
+                        .anyMatch(segment -> segment.isHistory()
+                                && PartialRepairs.isSegmentNeeded(
+                                        controller.getManifest(0), olderLoad.getId(), segment.info())))
+                .as("whether the older load needs a lost history segment")
+                .isEqualTo(losesHistory);
         runSteps(STEP_COUNT / 4, this::runStep);
     }
 

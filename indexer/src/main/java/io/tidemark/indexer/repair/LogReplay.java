@@ -60,8 +60,7 @@ final class LogReplay {
      * @param logTruncatedTs the partition must have no record between the base's {@code flushed_ts} and this timestamp
      */
     Replacement writeReplacement(MissingLoads loads, long logTruncatedTs) throws IOException {
-        LongPredicate isSkipped =
-                id -> loads.copiedIds().contains(id) || loads.excludedIds().contains(id);
+        LongPredicate isSkipped = id -> !loads.isReplayed(id);
         List<SegmentInfo> history = new ArrayList<>();
         // The newest inputs are the smallest, and the most likely to be missing.
         for (SegmentInfo input :

@@ -5,6 +5,7 @@ import io.tidemark.api.proto.LostSnapshots;
 import io.tidemark.api.proto.SegmentInfo;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * How a replay treats the collections whose bulk-loaded rows its base lacks. One that has lost only history segments is both copied and excluded.
@@ -13,12 +14,32 @@ import java.util.Set;
  * @param copiedIds the collections that no damaged ordinary segment has, and whose rows come from the current segments
  * @param excludedIds the collections of which the replacement lacks rows
  * @param lostHistory the damaged history segments that have a copied collection
+ * @param baseLostHistory the snapshots that the base lacks of the excluded collections that are replayed from it
  */
 record MissingLoads(
-        List<SegmentInfo> segments, Set<Long> copiedIds, Set<Long> excludedIds, Set<SegmentInfo> lostHistory) {
-    /** Returns the snapshots that the copied collections lack. */
+        List<SegmentInfo> segments,
+        Set<Long> copiedIds,
+        Set<Long> excludedIds,
+        Set<SegmentInfo> lostHistory,
+        List<LostSnapshots> baseLostHistory) {
+    /** Returns true if the collection's rows come from the base and the log. */
+    boolean isReplayed(long collectionId) {
+        return !excludedIds.contains(collectionId)
+                ? !copiedIds.contains(collectionId)
+                : baseLostHistory.stream()
+                        .anyMatch(range -> range.getCollectionIdsList().contains(collectionId));
+    }
+
+    /** Returns the collections whose current rows the replacement lacks. */
+    List<Long> listLostIds() {
+        return excludedIds.stream()
+                .filter(id -> !copiedIds.contains(id) && !isReplayed(id))
+                .toList();
+    }
+
+    /** Returns the snapshots that the copied and the replayed collections lack. */
     List<LostSnapshots> listLostSnapshots() {
-        return lostHistory.stream()
+        Stream<LostSnapshots> copiedRanges = lostHistory.stream()
                 .map(segment -> LostSnapshots.newBuilder()
                         .setAfterTs(segment.getAfterTs())
                         .setBeforeTs(segment.getExpiresTs())
@@ -26,7 +47,7 @@ record MissingLoads(
                                 .filter(copiedIds::contains)
                                 .boxed()
                                 .toList())
-                        .build())
-                .toList();
+                        .build());
+        return Stream.concat(copiedRanges, baseLostHistory.stream()).toList();
     }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.indexer.repair;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
@@ -11,6 +12,7 @@ import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.CompactedLogException;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.LostSnapshots;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartialRepair;
 import io.tidemark.api.proto.PartitionManifest;
@@ -56,10 +58,10 @@ final class SegmentRepair {
 
     /** Whether the result may be a partial repair. */
     private boolean mayExclude;
-    /** The number of collections that a base may exclude in the current pass over the bases. */
-    private int maxExcludedCount;
-    /** The smallest number of exclusions for which the current pass has rejected a base. */
-    private int nextExcludedCount;
+    /** The cost that a base may have in the current pass over the bases. */
+    private ExclusionCost maxCost = ExclusionCost.ZERO;
+    /** The lowest cost for which the current pass has rejected a base. */
+    private ExclusionCost nextCost = ExclusionCost.MAX;
 
     SegmentRepair(
             PartitionRepairer context,
@@ -97,7 +99,7 @@ final class SegmentRepair {
     }
 
     /**
-     * Uses the base that excludes the fewest collections. Intact substitutes are rewritten only to exclude fewer, so repairs end.
+     * Uses the base with the lowest {@link ExclusionCost}. Intact substitutes are rewritten only to lower it, so repairs end.
      * Returns null if no base qualifies.
      */
     @Nullable
@@ -106,15 +108,10 @@ final class SegmentRepair {
         if (!isSubstitute && (target.isHistory() || manifest.getLoadTs() == 0)) {
             return null;
         }
-        long excludedCountLimit =
-                PartialRepairs.isReplaced(manifest, target.info().getName())
-                        ? manifest.getPartialRepair().getExcludedCollectionIdsList().stream()
-                                .filter(id -> !view.isCollectionDropped(id))
-                                .count()
-                        : Integer.MAX_VALUE;
+        ExclusionCost costLimit = isTargetReplaced() ? computeCurrentCost() : ExclusionCost.MAX;
         mayExclude = true;
-        for (maxExcludedCount = 0; maxExcludedCount < excludedCountLimit; maxExcludedCount = nextExcludedCount) {
-            nextExcludedCount = Integer.MAX_VALUE;
+        for (maxCost = ExclusionCost.ZERO; costLimit.isGreaterThan(maxCost); maxCost = nextCost) {
+            nextCost = ExclusionCost.MAX;
             triedVersions.clear();
             Replacement replacement = tryBases();
             if (replacement != null) {
@@ -122,6 +119,23 @@ final class SegmentRepair {
             }
         }
         return null;
+    }
+
+    private boolean isTargetReplaced() {
+        return PartialRepairs.isReplaced(manifest, target.info().getName());
+    }
+
+    private ExclusionCost computeCurrentCost() {
+        List<Long> excludedIds = manifest.getPartialRepair().getExcludedCollectionIdsList().stream()
+                .filter(id -> !view.isCollectionDropped(id))
+                .toList();
+        return new ExclusionCost(
+                Iterables.size(Iterables.filter(excludedIds, this::isCollectionLost)), excludedIds.size());
+    }
+
+    /** Returns true if the manifest's partial repair lacks the collection's current rows. */
+    private boolean isCollectionLost(long collectionId) {
+        return !PartialRepairs.hasSnapshot(manifest.getPartialRepair(), collectionId, Long.MAX_VALUE);
     }
 
     private @Nullable Replacement tryBases() throws IOException {
@@ -132,16 +146,15 @@ final class SegmentRepair {
         for (PartialRepair repair : PartialRepairs.listRepairs(manifest)) {
             PartitionManifest substituted = PartialRepairs.applySubstitutes(manifest, repair);
             for (PartitionManifest base : Iterables.concat(List.of(substituted), listOlderBases(substituted))) {
-                Replacement replacement = isContinuedByLog(base)
-                        ? tryReplay("the partial repair and the log", base, listOmittedIds(repair))
-                        : null;
+                Replacement replacement =
+                        isContinuedByLog(base) ? trySubstitutes("the partial repair and the log", base, repair) : null;
                 if (replacement != null) {
                     return replacement;
                 }
             }
         }
         for (PartitionManifest base : listOlderBases(manifest)) {
-            Replacement replacement = isContinuedByLog(base) ? tryReplay("the log", base, List.of()) : null;
+            Replacement replacement = isContinuedByLog(base) ? tryReplay("the log", base) : null;
             if (replacement != null) {
                 return replacement;
             }
@@ -150,9 +163,22 @@ final class SegmentRepair {
         return checkpoints.tryCheckpoints(target.damage().getDetectedTs(), this::tryCheckpoint);
     }
 
-    /** The substitutes are a base for a collection with lost history once that has expired. */
-    private List<Long> listOmittedIds(PartialRepair repair) {
-        return PartialRepairs.listIncompleteIds(repair, workspace.getRetention().gcHorizonTs());
+    /**
+     * A base with all substitutes has the current rows of a collection with lost history. If their replay fails, the other
+     * collections are still repaired.
+     */
+    private @Nullable Replacement trySubstitutes(String source, PartitionManifest base, PartialRepair repair)
+            throws IOException {
+        List<Long> omittedIds = PartialRepairs.listIncompleteIds(
+                repair, workspace.getRetention().gcHorizonTs());
+        List<SegmentInfo> substitutes = MergePolicy.listOrdinarySegments(repair.getSubstitutesList());
+        Replacement replacement = mayExclude
+                        && !substitutes.isEmpty()
+                        && repair.getLostHistoryCount() > 0
+                        && base.getSegmentsList().containsAll(substitutes)
+                ? tryReplay(source, base, omittedIds, repair.getLostHistoryList())
+                : null;
+        return replacement != null ? replacement : tryReplay(source, base, omittedIds, List.of());
     }
 
     /** Replaces the unmerged segment of a reindex, which needs no record of its own partition. */
@@ -273,32 +299,37 @@ final class SegmentRepair {
             return null;
         }
         triedVersions.add(base.getVersion());
-        Replacement replacement = base.getSegmentsList().contains(target.info())
-                ? null
-                : tryReplay(key + " and the log", base, List.of());
+        Replacement replacement =
+                base.getSegmentsList().contains(target.info()) ? null : tryReplay(key + " and the log", base);
         for (PartialRepair repair : PartialRepairs.listRepairs(base)) {
             if (replacement == null) {
-                replacement = tryReplay(
+                replacement = trySubstitutes(
                         "the partial repair of " + key + " and the log",
                         PartialRepairs.applySubstitutes(base, repair),
-                        listOmittedIds(repair));
+                        repair);
             }
         }
         return replacement;
+    }
+
+    private @Nullable Replacement tryReplay(String source, PartitionManifest base) throws IOException {
+        return tryReplay(source, base, List.of(), List.of());
     }
 
     /**
      * Returns null if an object or a record is known to be gone. Any other failure fails the attempt.
      *
      * @param omittedIds the collections for which {@code base} is not valid
+     * @param baseLostHistory for each omitted collection that it names, all snapshots that {@code base} lacks
      */
-    private @Nullable Replacement tryReplay(String source, PartitionManifest base, List<Long> omittedIds)
+    private @Nullable Replacement tryReplay(
+            String source, PartitionManifest base, List<Long> omittedIds, List<LostSnapshots> baseLostHistory)
             throws IOException {
         if (base.getSegmentsList().contains(target.info()) && !canRebuildFromIntactFiles()) {
             return null;
         }
         LogReplay replay = new LogReplay(workspace, base, manifest);
-        MissingLoads loads = resolveMissingLoads(base, omittedIds, replay);
+        MissingLoads loads = resolveMissingLoads(base, omittedIds, baseLostHistory, replay);
         if (!loads.excludedIds().isEmpty() && !mayExclude) {
             LOG.info(
                     "Cannot repair segment {} from {}, which lacks the bulk load of the collections with ids {}",
@@ -307,11 +338,12 @@ final class SegmentRepair {
                     loads.excludedIds());
             return null;
         }
-        if (loads.excludedIds().size() > maxExcludedCount) {
-            nextExcludedCount = Math.min(nextExcludedCount, loads.excludedIds().size());
+        ExclusionCost cost = new ExclusionCost(loads);
+        if (cost.isGreaterThan(maxCost)) {
+            nextCost = Comparators.min(nextCost, cost);
             return null;
         }
-        if (!isPermitted(new Replacement(replay.listReplacedSegments(), List.of(), loads))) {
+        if (!isPermitted(new Replacement(replay.listReplacedSegments(), List.of(), loads), loads.listLostIds())) {
             return null;
         }
         try {
@@ -322,8 +354,13 @@ final class SegmentRepair {
         }
     }
 
-    /** Returns true if the controller accepts the replacement, and it repairs one of the target's collections. */
-    private boolean isPermitted(Replacement replacement) {
+    /**
+     * Returns true if the controller accepts the replacement, and it repairs one of the target's collections or improves the
+     * partial repair that replaces the target.
+     *
+     * @param lostIds the collections whose current rows the replacement lacks
+     */
+    private boolean isPermitted(Replacement replacement, List<Long> lostIds) {
         ManifestEdit edit = replacement.createEdit(view.getGcHorizonTs());
         boolean isSubstitute = !manifest.getSegmentsList().contains(target.info());
         return PartialRepairs.permitsEdit(manifest, edit)
@@ -331,14 +368,16 @@ final class SegmentRepair {
                         ? edit.getRemovedSegmentsList().containsAll(PartialRepairs.listCoveredDamage(manifest))
                         : replacement.excludedIds().isEmpty()
                                 || target.streamCollections(view)
-                                        .anyMatch(collection ->
-                                                !replacement.excludedIds().contains(collection.getId())));
+                                        .anyMatch(collection -> !lostIds.contains(collection.getId()))
+                                // Its cost is lower, or buildPartialRepair would have ended.
+                                || (isTargetReplaced() && lostIds.stream().allMatch(this::isCollectionLost)));
     }
 
-    private MissingLoads resolveMissingLoads(PartitionManifest base, List<Long> omittedIds, LogReplay replay)
+    private MissingLoads resolveMissingLoads(
+            PartitionManifest base, List<Long> omittedIds, List<LostSnapshots> baseLostHistory, LogReplay replay)
             throws IOException {
-        MissingLoads loads =
-                new MissingLoads(new ArrayList<>(), new TreeSet<>(), new TreeSet<>(), new LinkedHashSet<>());
+        MissingLoads loads = new MissingLoads(
+                new ArrayList<>(), new TreeSet<>(), new TreeSet<>(), new LinkedHashSet<>(), new ArrayList<>());
         Consumer<Long> addUnloadedId = id -> {
             List<SegmentInfo> lost = listSegmentsWithLostRows(id, replay.listReplacedSegments());
             if (!lost.isEmpty()) {
@@ -347,6 +386,14 @@ final class SegmentRepair {
             if (MergePolicy.listOrdinarySegments(lost).isEmpty()) {
                 loads.copiedIds().add(id);
                 loads.lostHistory().addAll(lost);
+            } else {
+                baseLostHistory.stream()
+                        .filter(range -> range.getCollectionIdsList().contains(id))
+                        .map(range -> range.toBuilder()
+                                .clearCollectionIds()
+                                .addCollectionIds(id)
+                                .build())
+                        .forEach(loads.baseLostHistory()::add);
             }
         };
         omittedIds.stream().filter(id -> !view.isCollectionDropped(id)).forEach(addUnloadedId);
@@ -354,7 +401,7 @@ final class SegmentRepair {
             if (omittedIds.contains(collection.getId())) {
                 continue;
             }
-            if (collection.getReindexSourcesCount() > 0 && loads.excludedIds().size() > maxExcludedCount) {
+            if (collection.getReindexSourcesCount() > 0 && new ExclusionCost(loads).isGreaterThan(maxCost)) {
                 // This pass rejects the base, so no load is built again.
                 break;
             }

@@ -334,6 +334,8 @@ Many of these are faults of the fixes above, and were never released.
 | [waiting_hybrid_searches_refuse_keyword_facets](bugs/waiting-hybrid-searches-refuse-keyword-facets.md) | `VectorOutageQuotaTest`, `WaitingSearchMemoryTest` |
 | [hidden_damage_expires_load_copy](bugs/hidden-damage-expires-load-copy.md) | `BackupCopierTest` |
 | [salvage_misses_whole_repair](bugs/salvage-misses-whole-repair.md) | `OmittedSegmentTest` |
+| [lost_history_blocks_log_replay](bugs/lost-history-blocks-log-replay.md) | `StoreFaultSimulationTest` |
+| [restored_load_stays_excluded](bugs/restored-load-stays-excluded.md) | `StoreFaultSimulationTest` |
 | [Console V1](bugs/console-v1-data-outlives-key.md) | `keys.test.js` |
 | [Console V2](bugs/console-v2-unchecked-field-returns.md) | `console.test.js` |
 | [Console V3](bugs/console-v3-values-differ.md) | `console.test.js` |

@@ -37,6 +37,7 @@ unless marked "seen". [bugs.md](bugs.md) links the leads that have a result.
 - A salvage misses a repair of unrecorded damage in the last 5 s before its publication. It uses an excluded collection's substitutes only once the checkpoint records its loss.
 - `--keep` gives up load copies for space without testing that it then suffices. It deletes a blocked backup even if that has the only intact copy of a collection that no complete one has.
 - If blocked partitions have different flushes, `recover` from their backup needs `--latest`. "Recovered N rows" counts versioned deletes.
+- A load whose segment returns beside another lost one refuses reads until the next repair attempt, after `scrub_interval`.
 - Seen: if a lost history segment returns while the collection's own segment is lost, its snapshots stay refused.
 - `ReindexReplay` reads an excluded source's own segments. A partial repair that runs out of heap may never be reported as a loss.
 - A load's probe of `backup_location` is not retried, and a location that hangs ends the load's lease. `--verify all` does not read a load's copy.

@@ -332,7 +332,7 @@ Many of these are faults of the fixes above, and were never released.
 | [trash_directory_survives_rm](bugs/trash-directory-survives-rm.md) | `LocalObjectStoreTest` |
 | [vector_outage_removes_all_brokers](bugs/vector-outage-removes-all-brokers.md) | `HttpApiTest`, `ReadinessTest` |
 | [waiting_hybrid_searches_refuse_keyword_facets](bugs/waiting-hybrid-searches-refuse-keyword-facets.md) | `VectorOutageQuotaTest`, `WaitingSearchMemoryTest` |
-| [hidden_damage_expires_load_copy](bugs/hidden-damage-expires-load-copy.md) | `BackupCopierTest` |
+| [hidden_damage_expires_load_copy, backup_during_load_keeps_purged_text, earlier_catalog_hides_hidden_damage](bugs/hidden-damage-expires-load-copy.md) | `BackupCopierTest`, `IncompleteCollectionsTest` |
 | [salvage_misses_whole_repair](bugs/salvage-misses-whole-repair.md) | `OmittedSegmentTest` |
 | [lost_history_blocks_log_replay](bugs/lost-history-blocks-log-replay.md) | `StoreFaultSimulationTest` |
 | [restored_load_stays_excluded](bugs/restored-load-stays-excluded.md) | `StoreFaultSimulationTest` |

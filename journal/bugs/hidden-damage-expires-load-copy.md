@@ -6,8 +6,11 @@ load copy, and that collection was lost with the store.
 **Cause.** The list of incomplete collections is made for messages, and omits hidden ones. [The earlier fix](partial-backup-expires-needed-load-copy.md) and the expiry of backups both took an empty list for a complete backup.
 A replay needs a base that is whole for every collection of its partition.
 
-**Fix.** A load's copy ends only if no collection at all is incomplete. If only hidden ones are, `--keep` spares the last backup that lacks none.
+**First fix.** It applied the test for visible collections to the hidden ones of the backup's catalog. The tester of that fix broke it in both directions. A hidden load that was merely newer than the snapshot
+counted as incomplete, so `--keep 0s` spared a backup with purged text (`backup_during_load_keeps_purged_text`). And an earlier catalog lists no hidden collection, so their damage was missed (`earlier_catalog_hides_hidden_damage`).
+
+**Fix.** An omitted rows or text file counts if its segment has a hidden collection, or one that the earlier catalog omits. No load's copy ends then, and `--keep` spares the last backup that lacks nothing.
 
 **Cost.** That backup and the copies stay until the damage ends. A run that frees a full location does not spare that backup.
 
-**Test.** `BackupCopierTest.aBackupThatLacksAHiddenCollectionKeepsTheBaseOfAReplay`, which failed before.
+**Test.** `BackupCopierTest.aBackupThatLacksAHiddenCollectionKeepsTheBaseOfAReplay` and both cases of `IncompleteCollectionsTest`, which failed before their fixes.

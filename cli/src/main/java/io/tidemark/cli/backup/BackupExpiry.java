@@ -46,7 +46,7 @@ public final class BackupExpiry {
         List<String> keys = Checkpoints.listKeys(store);
         IncompleteCollections incomplete = new IncompleteCollections(committed.content(), damagedKeys);
         Set<String> neededKeys = findLastCompleteBackups(keys, incomplete.listCollections());
-        if (!incomplete.isEmpty() && incomplete.listCollections().isEmpty()) {
+        if (incomplete.hasUnlistedDamage()) {
             findReplayBase(keys).ifPresent(neededKeys::add);
         }
         int deletedCount = deleteCheckpoints(keys, retention, neededKeys);
@@ -123,7 +123,7 @@ public final class BackupExpiry {
         return expiredKeys.size();
     }
 
-    /** Returns the newest earlier backup that lacks no collection. A hidden one has no earlier version to look for. */
+    /** Returns the newest earlier backup that lacks no collection. An unlisted one has no earlier version to look for. */
     private Optional<String> findReplayBase(List<String> keys) throws IOException {
         for (String key : keys.reversed()) {
             if (key.compareTo(committed.key()) < 0

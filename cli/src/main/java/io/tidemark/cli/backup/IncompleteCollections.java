@@ -4,12 +4,14 @@ import io.tidemark.api.CollectionNames;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.PartialRepairs;
 import io.tidemark.api.cluster.Partitioning;
+import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.Checkpoint;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.index.stored.StoredTextComponent;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -62,7 +64,25 @@ final class IncompleteCollections implements Predicate<Collection> {
 
     /** Returns true if no collection is incomplete, not even a hidden one. Only such a backup is a base for a replay. */
     boolean isEmpty() {
-        return backup.getCollectionsList().stream().noneMatch(this);
+        return listCollections().isEmpty() && !hasUnlistedDamage();
+    }
+
+    /** Returns true if the backup lacks rows of a collection that is hidden, or that its earlier catalog omits. */
+    boolean hasUnlistedDamage() {
+        Set<Long> unlistedIds = new HashSet<>(backup.getLaterCollectionIdsList());
+        for (Collection collection : backup.getCollectionsList()) {
+            if (CollectionNames.isHidden(collection.getName())) {
+                unlistedIds.add(collection.getId());
+            } else {
+                unlistedIds.remove(collection.getId());
+            }
+        }
+        return damagedSegments.stream()
+                .anyMatch(segment -> SegmentCollections.streamIds(segment.info())
+                        .filter(unlistedIds::contains)
+                        .anyMatch(
+                                id -> PartialRepairs.listRecoverySegments(backup.getManifests(segment.partition()), id)
+                                        .contains(segment.info())));
     }
 
     /** Omits the hidden ones. */
